@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_event_loop::ThinkTimer;
-use celldb_postgres_wire::RequestScanner;
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_postgres_wire::startup::{ProxyPurpose, StartupPacket};
+use celldb_postgres_wire::{RequestScanner, compute_closing_deadline};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::proxy::{FromProxy, write_control_frame};
 use celldb_protocol::session::{CancelKey, HOLD_TIMEOUT};
@@ -92,6 +92,8 @@ async fn run_session(proxy: &Proxy, client: &mut Peer, startup_packet: Vec<u8>) 
         think_timer: ThinkTimer::default(),
         outage: None,
         last_move_time: None,
+        request_time: Instant::now(),
+        closing_deadline: None,
     };
     let Err(last_output) = session.run(upstream).await;
     last_output
@@ -108,6 +110,10 @@ struct Session<'a> {
     outage: Option<Outage>,
     /// The latest attempt to leave a working gateway.
     last_move_time: Option<Instant>,
+    /// When the latest request began.
+    request_time: Instant,
+    /// Present once the client has left. The requests that it has sent may run until then.
+    closing_deadline: Option<Instant>,
 }
 
 /// Why a session stops relaying through its gateway.
@@ -211,6 +217,7 @@ impl<'a> Session<'a> {
             Ok(Some(length)) => {
                 let data = self.client.take_input(length);
                 self.think_timer.record_request();
+                self.request_time = Instant::now();
                 if self.copy.begin_request(data) {
                     self.cancellations.record_request();
                 }
@@ -224,15 +231,33 @@ impl<'a> Session<'a> {
 
     /// Waits for input of the client, the end of its output, or a cancellation. It is cancel safe.
     async fn serve_client_once(&mut self) -> Result<(), LastOutput> {
+        if let Some(deadline) = self.closing_deadline {
+            return Box::pin(self.serve_closed_client_once(deadline)).await.ok_or_else(Bytes::new);
+        }
         let max_length =
             if self.client.output.is_empty() { PREFETCH_BYTES } else { MAX_READ_AHEAD_BYTES };
         let should_read = !self.copy.has_request() || self.client.input.len() < max_length;
         tokio::select! {
             biased;
-            result = self.client.transfer(should_read) => result.map_err(|_| Bytes::new())?,
+            result = self.client.transfer(should_read) => if result.is_err() {
+                let (time, is_streaming) = (self.request_time.into_std(), self.copy.is_streaming());
+                self.closing_deadline = Some(compute_closing_deadline(time, is_streaming).into());
+            },
             () = self.cancellations.wait_for_cancellation() => self.copy.cancel_request(),
         }
         Ok(())
+    }
+
+    /// Discards output, or reads what is left in the socket. Returns `None` when the session must end.
+    async fn serve_closed_client_once(&mut self, deadline: Instant) -> Option<()> {
+        if Instant::now() >= deadline {
+            None
+        } else if !self.client.output.is_empty() {
+            self.client.discard_output();
+            Some(())
+        } else {
+            timeout_at(deadline, self.client.transfer(!self.copy.has_request())).await.ok()?.ok()
+        }
     }
 
     /// Serves the client, without a gateway, until `future` is ready or `should_stop` holds.

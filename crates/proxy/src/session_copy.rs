@@ -71,6 +71,10 @@ impl SessionCopy {
         self.request.is_some()
     }
 
+    pub fn is_streaming(&self) -> bool {
+        matches!(self.state.phase, Phase::Streaming(_))
+    }
+
     pub fn has_transaction(&self) -> bool {
         self.state.transaction != TransactionState::Idle
     }
