@@ -11,6 +11,7 @@ use celldb_config::write_private_file;
 use celldb_protocol::CellIncarnation;
 use celldb_protocol::disk_clock::DiskClocks;
 use celldb_protocol::encoding::{decode_sealed, encode_sealed};
+use celldb_transport::{MapSubscription, Network};
 use tokio::sync::watch;
 
 const FILE_NAME: &str = "disk-clocks";
@@ -21,16 +22,23 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) type WitnessedClocks = BTreeMap<CellIncarnation, DiskClocks>;
 
 /// Loads the clocks of `data_dir`, and stores their changes on a thread that may wait for the disk.
-pub(crate) fn open_clock_file(data_dir: &Path) -> io::Result<watch::Sender<WitnessedClocks>> {
+pub(crate) fn open_clock_file(
+    data_dir: &Path,
+    network: &Network,
+) -> io::Result<watch::Sender<WitnessedClocks>> {
     let path = data_dir.join(FILE_NAME);
     let content = fs::read(&path).unwrap_or_default();
     let mut stored = decode_clocks(&content).unwrap_or_default();
     let (sender, receiver) = watch::channel(stored.clone());
+    // A cell that starts on old snapshots raises its counters too. If it admits no client, they must not
+    // outdate the current disks, on which an operator may still start it.
+    let mut start_maps = Some(MapSubscription::start_verified(network)?);
     thread::Builder::new().name("clock-file".to_owned()).spawn(move || {
         while receiver.has_changed().is_ok() {
             thread::sleep(WRITE_INTERVAL);
             let current = receiver.borrow().clone();
-            if current != stored {
+            start_maps.take_if(|maps| maps.get_map().is_some_and(|map| !map.refuses_clients()));
+            if start_maps.is_none() && current != stored {
                 match write_private_file(&path, &encode_sealed(FORMAT_VERSION, &current)) {
                     Ok(()) => stored = current,
                     Err(error) => tracing::debug!(%error, "cannot store the disk clocks"),

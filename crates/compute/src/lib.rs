@@ -73,7 +73,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     celldb_session::fault_injection::load_fault(&node.data_dir);
     let boot = BootId(rand::random());
 
-    let heartbeats = HeartbeatThread::start(&network, open_clock_file(&node.data_dir)?)?;
+    let heartbeats = HeartbeatThread::start(&network, open_clock_file(&node.data_dir, &network)?)?;
     let mut maps = MapSubscription::start(&network)?;
     let map = maps.wait_for_new_map().await;
     tracing::info!(map_version = map.version, "joined the cell");
