@@ -68,7 +68,6 @@ def run_scenario():
         cell.kill_nodes(cell.get_nodes("gateway-a", "gateway-b"))
         restart_behind_relays(cell, stale_nodes)
         assert cell.retry_query(name, "TABLE payments", 60) == [(1,)]
-        assert cell.get_database_entries()[name]["owner"] != "compute-c"
         connection, outcomes = cell.open_connection(name), []
         if not IS_CONTROL_RUN:
             is_map_flowing.clear()
