@@ -160,7 +160,7 @@ pub(crate) struct ReadSet {
     claims: FxHashMap<(CommandId, TableId), Rc<Claim>>,
     /// The reads of the transactions whose new rows a claim has ignored.
     pub ignored_writers: Vec<Rc<Vec<TableReads>>>,
-    /// The last row whose update has conflicted with a read or a lock.
+    /// The last row whose update has conflicted with a look-up or a lock.
     pub conflicting_row: Option<(TableId, RowId)>,
 }
 

@@ -154,7 +154,11 @@ impl TableReads {
                 Some(claim) => claim.ignore_images(images.collect(), ignored_writers),
                 None => {
                     let change = images.next().map(|image| image.change);
-                    if let Some(update) = change.filter(|change| change.updated_columns.is_some()) {
+                    // A search could conflict with any other row next.
+                    if !read.is_search
+                        && let Some(update) =
+                            change.filter(|change| change.updated_columns.is_some())
+                    {
                         *conflicting_row = Some((table.id, update.row.row_id));
                     }
                     change.is_none()

@@ -285,7 +285,11 @@ impl Trace {
             let is_used = |row| self.list_needed_rows(statement).any(|used| used == row);
             predictor.record_success(&statement.features, is_used, statement.measure_duration());
             if let Some(row) = statement.session_row {
-                predictor.record_session_retry(statement.features.shape, is_used(row));
+                // The rows that a transaction only reads are not recorded.
+                let may_be_read = statement.read_table_ids.contains(&row.0)
+                    && self.list_needed_rows(statement).all(|used| used.0 != row.0);
+                predictor
+                    .record_session_retry(statement.features.shape, is_used(row) || may_be_read);
             }
         }
     }
@@ -294,9 +298,6 @@ impl Trace {
     /// statement that could advance the snapshot.
     fn record_failure(&self, predictor: &mut ConflictPredictor, row: RowKey) -> Vec<RetryHint> {
         let mut hints = Vec::new();
-        if !self.uses.iter().any(|used| (used.table_id, used.row_id) == row) {
-            return hints;
-        }
         for (index, statement) in self.statements.iter().enumerate() {
             if index + 1 < self.statements.len() && !statement.read_table_ids.contains(&row.0) {
                 continue;

@@ -143,9 +143,12 @@ fn a_stream_of_increments_starves_no_payment() {
             });
         }
         let mut client = Client::connect(&cell, 0).await;
-        let payment = run_payment(&cell, &mut client, Form { think_millis: 20, ..ONE_ROW });
-        let count = tokio::time::timeout(std::time::Duration::from_secs(5), payment).await;
-        assert!(count.is_ok_and(|count| count <= MAX_ATTEMPT_COUNT));
+        for statements in [&[INSERT, CREDIT], &[INSERT_TOKEN, READ]].repeat(3) {
+            let form = Form { statements, think_millis: 20, changes_token: true, ..ONE_ROW };
+            let payment = run_payment(&cell, &mut client, form);
+            let count = tokio::time::timeout(std::time::Duration::from_secs(5), payment).await;
+            assert!(count.is_ok_and(|count| count <= MAX_ATTEMPT_COUNT), "{form:?}");
+        }
         is_running.set(false);
     });
 }

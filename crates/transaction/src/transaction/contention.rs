@@ -41,7 +41,7 @@ impl Transaction {
         self.contention.has_failed.get()
     }
 
-    /// Returns the last row whose update has conflicted with a read or a lock.
+    /// Returns the last row whose update has conflicted with a look-up or a lock.
     pub fn find_conflicting_row(&self) -> Option<(TableId, RowId)> {
         self.reads.borrow().conflicting_row
     }

@@ -33,11 +33,12 @@ use crate::client::set_table_layout;
 use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
 /// Each counts a path that is rare with the default thresholds.
-const RARE_PATH_COUNTERS: [&str; 6] = [
+const RARE_PATH_COUNTERS: [&str; 7] = [
     "celldb_compute_commit_locks_total",
     "celldb_compute_discarded_runs_total",
     "celldb_compute_page_misses_total",
     "celldb_compute_pinned_transactions_total",
+    "celldb_compute_reservation_waits_total",
     "celldb_compute_staged_pages_total",
     "celldb_compute_transaction_restarts_total",
 ];
