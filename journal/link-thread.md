@@ -34,6 +34,8 @@ One cold database with 300 connections and TLS, saturated, on 8 virtual cores th
 | | 0.25 ms | 3,091, 3,487, 3,595, 3,909 | 204 | 51 |
 | | 1 ms | 3,363, 3,607, 3,618, 3,835 | 202 | 46 |
 
+Without TLS, and with the moving average below, five phases of 2 s served 5,185-5,856 requests/s without the thread and 6,871-8,391 with it. The loop took 158 and 129 µs per request, and the thread 15.
+
 On a saturated node the two threads together use as much CPU time as the loop did alone, or less. The period matters little, so it is at most 0.5 ms: a hot tenant's pool also runs out when its latency grows.
 
 On a node that is not saturated, the polls are additional wake-ups. With 300 cached databases at 7,000 requests/s on three compute nodes, whose loops ran for half of the time and often waited for a core:
@@ -57,3 +59,8 @@ Closed-loop `pgbench` on one cached database, in three alternating runs of 3 s, 
 | `hot_account`, 96 | 1,915-2,008 | 2,051-2,122 | Yes |
 | `orders`, 32 | 648-676 | 618-672 | No |
 | `orders`, 64 | 538-641 | 572-587 | Yes |
+
+## Open
+
+- The rate of one cold database on an idle machine has not been measured with the thread, nor has the latency of a saturated tenant's neighbors.
+- The thread starts even if the machine has no idle core. In a full cell on 32 cores its polls may add about one core.
