@@ -14,7 +14,7 @@ On [ten cells](time-breakdown.md), payments fell 20-41 s behind while the machin
 | The owner's latency | Not built. It includes locks and page replicas, which follow the tenant to any node |
 | A thread that spins, or times its own wake-ups | Not built. It would measure an idle node, at a cost on every node |
 
-The size of a backlog is unknown, because it waits in the client's pool. A standing queue simply adds half.
+The size of a backlog is unknown, because it waits in the client's pool. A standing queue simply adds half, and makes the load at least that of a whole node.
 
 ## When a busy tenant moves
 
@@ -55,6 +55,7 @@ One tenant sends twice what its slowed owner serves, beside two idle nodes. Thes
 - **A contended host makes every idle node look fast.** A tenant with one client moved for nothing. Such a tenant now stays. One with a queue can still try each idle node of such a host once.
 - **Returns oscillated** where requests do not batch, and the square understates the load: up to ten handoffs in two steady minutes. No group returns to a busy tenant's node now.
 - **The longer hold let an overloaded group return.** With shedding disabled, the independent check saw one handoff during an overload: a return that had become due, and that the 100 ms hold used to postpone. A group with a backlog now never returns.
+- **Half was too little for a tenant that is bound by latency.** In one run of the first version on separate machines, a node at speed 0.4 lost its groups as intended. Another, at speed 0.88, was 72% busy with 260 active sessions for 30 s. Its load of 0.8 stayed below the threshold, so it kept six neighbors, and the cell's longest payment took 17 s. A queue now makes a node busy. Whether that shortens such a stall is not measured.
 
 ## Open questions
 
