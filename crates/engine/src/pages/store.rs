@@ -31,6 +31,8 @@ pub(super) const MAX_INITIAL_PAGE_COUNT: u32 = 16;
 
 /// A database that has this many hits in a row is cached, so that a prefetch would waste time.
 const WARM_HIT_COUNT: u32 = 512;
+/// The work on a prefetched batch has only hits, and must not end the prefetching of the next.
+const EXTRA_HITS_PER_FETCHED_PAGE: u32 = 64;
 
 /// A database with fewer pages in flight may always begin a transaction.
 const MIN_OVERCOMMITTED_FETCH_COUNT: usize = 16;
@@ -65,7 +67,7 @@ pub(crate) struct PageStore {
     pub(super) reclaimer: Reclaimer,
     /// Whether the reserved list may belong to a transaction that has ended.
     pub(super) may_have_abandoned_pages: Cell<bool>,
-    /// Counts down from [`WARM_HIT_COUNT`] after each fetch.
+    /// Counts down from at least [`WARM_HIT_COUNT`] after each fetch.
     remaining_cold_hits: Cell<u32>,
 }
 
@@ -339,7 +341,9 @@ impl PageStore {
 
     fn spawn_fetches(self: &Rc<Self>, table: &mut PageTable) {
         for request in std::mem::take(&mut table.unsent_requests) {
-            self.remaining_cold_hits.set(WARM_HIT_COUNT);
+            let extra_page_count = request.page_numbers.len() as u32 - 1;
+            let hit_count = WARM_HIT_COUNT + EXTRA_HITS_PER_FETCHED_PAGE * extra_page_count;
+            self.remaining_cold_hits.update(|count| count.max(hit_count));
             tokio::task::spawn_local(self.clone().run_fetch(request));
         }
     }

@@ -100,6 +100,19 @@ fn fetches_the_leaves_of_a_bulk_insert_in_batches() {
 }
 
 #[test]
+fn hits_on_a_prefetched_batch_do_not_end_the_prefetching() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE codes (code text PRIMARY KEY);
+             INSERT INTO codes SELECT repeat(md5(n::text), 24) FROM generate_series(1, 20000) n",
+        );
+        let insert = "INSERT INTO codes SELECT md5((-n)::text) FROM generate_series(1, 1000) n";
+        let (fetch_count, page_count) = count_fetches(&fixture.take_over(), insert);
+        assert!(fetch_count < 100 && page_count > 1000, "{fetch_count} fetches of {page_count}");
+    });
+}
+
+#[test]
 fn bulk_insert_reports_the_error_of_its_first_failing_row() {
     run_test(|fixture| {
         let mut fixture = create_items(&fixture, "", 2000, 100);

@@ -17,9 +17,11 @@ use crate::{
     RowStore, TableId, TableSchema, WriteOutcome,
 };
 
-/// Only this many writes of a transaction announce their pages. Its commit or flush fetches those of
+/// Only this many writes of a transaction all announce their pages. Its commit or flush fetches those of
 /// the others in batches, and a small cache would not keep them until then.
 const MAX_ANNOUNCING_WRITE_COUNT: WriteNumber = 128;
+/// One in this many later writes does too, so that the storage still learns that pages are missing.
+const ANNOUNCEMENT_INTERVAL: WriteNumber = 32;
 
 impl Transaction {
     /// Inserts `new_row`, or replaces `old_row` with it.
@@ -163,7 +165,8 @@ impl Transaction {
             }
         }
         let state = self.open_newest_state(table.id)?;
-        if self.next_write_number.get() < MAX_ANNOUNCING_WRITE_COUNT {
+        let number = self.next_write_number.get();
+        if number < MAX_ANNOUNCING_WRITE_COUNT || number.is_multiple_of(ANNOUNCEMENT_INTERVAL) {
             state.prefetch_write(table, &change, context);
         }
         let write = Write {
