@@ -4,7 +4,9 @@
 
 **Cause.** A gateway was ranked only by its silence, its health and its zone, and a session asked once a minute whether to leave.
 
-**Fix.** The proxy times echoes on the heartbeat connections, and [moves sessions](../docs/proxy.md#when-a-gateway-is-slow) between transactions. The reproduction's longest payment is then 0.04 s, and the two sessions of that gateway move once.
+**Fix.** The proxy times echoes on the heartbeat connections, and [moves sessions](../docs/proxy.md#when-a-gateway-is-slow) between transactions. The reproduction's longest payment is then 0.04 s, and the two sessions of that gateway move once. It is found slow after 0.8 s, also if it is of the previous release.
+
+With 100 tenants at 5,000 requests/s, three gateways that all ran for 15% of the time lost no session. One that ran for 3% lost 153 sessions in 2 s and its other 190 afterwards, in equal parts to the two others. No request failed, and the longest payment took 0.53 s.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Admission by delay
 
-Two decisions: a controller for standing queues at any resource, and a window for the disks, which acts at once.
+Three decisions: a controller for standing queues at any resource, a window for the disks, which acts at once, and a budget for refusals.
 
 # Standing queues
 
@@ -101,3 +101,56 @@ Three alternating runs of a release build without link-time optimization, on 32 
 **The guess that goodput would rise was wrong: with the disk limit it halved,** to 106-112% of the capacity. The disks read as many pages as before. Before, a request missed 1.2 pages, and now 3. The likely reason is that the small tenants' few connections used to be stuck for seconds, which left the disks to the large tenants, whose requests share pages. Equal shares end that. Holding a transaction at its first fetch should win part of it back.
 
 With the CPU limit, accepted requests still take seconds, and in the noisiest run 275 requests a second were refused before the surge, against 78. These runs precede the controller for standing queues.
+
+# The cost of refusals
+
+## Problem
+
+An independent tester (a model) found that a saturated tenant with 1,600 connections gets 85% of the goodput of one with 100. On a slower host it was 69%.
+
+A refused client sends again. So a pool of N connections causes N refusals per timeout, however slow the node is: 2,300 a second, beside 1,100 requests that succeeded. A refusal with its retry cost 25-45 µs where a request cost 200. Its profile is flat, with sockets and with cache misses on a session that has not run for 0.5 s. A prepared statement was never parsed for it.
+
+## Method
+
+Owners run for 25-30% of every 5 ms, under the sale with cold data, and every answer is verified. Either two owners run side by side, one with a small pool and one with a large one, or one build changes its rule every 5 s. The host was short of CPU, and equal runs differ by 5-10 points.
+
+## Options
+
+Six phases of each rule in one run. The hot tenant has 1,600 connections, and the busiest of the 60 tenants 300.
+
+| Rule | Hot tenant: µs per request; refusals/s | 60 tenants |
+|---|---|---|
+| A refusal after 0.5 s | 393; 2,063 | 344; 1,520 |
+| After at most 2 s | 236; 611 | 310; 631 |
+| That, without a coroutine | 243; 621 | 294; 691 |
+| That, with 48 running requests in place of 100 | 270; 697 | |
+| No refusals | 200; 0 | 283; 29 |
+
+The first column overstates the differences, because clients that give up drop more look-ups than payments.
+
+- **A refusal without a coroutine was the wrong guess.** Its gain is within the noise, and it is a second implementation of the protocol's states. It was not kept.
+- **Refusing in the gateway** was not built. The gateway does not know which statements overload spares, and would have to keep a proxy's copy of the session right. It would still pay for the client's socket.
+- **Fewer running requests** cut an accepted payment from 420 to 40 ms, since payments wait for time slices while look-ups pass them on the readers. But smaller batches cost a tenth of the goodput, and the node's limit then buried a small tenant's second connection. It was not kept.
+- **Fewer refusals** were chosen. A first budget, of one per four admissions and at most 2 s, left 70-85%. It cannot tell a slow node from slow statements, beside which refusals are free. The budget is now a part of the thread's time: 1,000 a second, times the node's speed.
+- **With the newest request first, each attempt is a lottery,** and a lost one can now take 5 s. So the retry after a delayed refusal goes first.
+- **A `BEGIN`, its first statement and the `ROLLBACK` each queued,** although only the statement can be refused. The other two now go first, as do logins and cleanups.
+
+## Work that has begun
+
+With 60 tenants, accepted look-ups took 4.3-5.4 s at the 99th percentile, and 1 s with small pools and no refusal. A slice is measured on the wall clock, so on a node that loses its core many databases exceed theirs. One of them resumed per turn, while each turn began 48 new transactions. Those 48 are now divided by the number of waiting databases.
+
+## Result
+
+| Large pool against small pool | Before | After |
+|---|---|---|
+| One tenant, `goodput_falls_past_saturation.py` | 85%, 85% | 92%, 89%, 89% |
+| One tenant at three times its capacity, one run | 69% | Not run again |
+| 60 tenants at three times their capacity, one run each | 81% | 97% |
+| Their accepted look-ups: p50, p99 | 98, 4,260 ms | 80, 532 ms |
+| One cached tenant on a whole core, one run | Not run | The same CPU time per request, and no refusal |
+
+The builds of the two columns also differ in other changes, so only the ratios compare. Two of the three later runs of the script gave its clients 16 s to connect in place of 8.
+
+**The cost** is that 53000 can take up to 5 s, once a node has over 500 requests that it cannot serve.
+
+**Not solved.** On a node at a quarter of its speed the script missed its 90% by one point in two runs of three. The 250 refusals a second that remain explain about half of the loss; the rest was not profiled. Latency was normal again 4-6 s after the load dropped, with small pools as with large ones; that includes the 1.5 s for which clients keep their own backlog. Saturated disks were not measured again.

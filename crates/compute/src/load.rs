@@ -47,6 +47,7 @@ pub(crate) async fn exchange_loads(
         let sample = meter.take_sample(steal_meter.measure_stolen_share(), &directory, &sessions);
         reader.handle_load(sample.busy_share);
         let usage = estimator.estimate_usage(&sample);
+        sessions.set_speed(usage.speed);
         tracing::debug!(
             sample.busy_share,
             active_session_count = sample.count_active_sessions(),

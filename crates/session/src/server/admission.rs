@@ -20,12 +20,12 @@ use super::base_latency::MIN_DATABASE_ADMISSIONS;
 /// A request that has waited for more than this many ticks is refused, if the budget allows.
 const MAX_WAIT_TICK_COUNT: u64 = 5;
 /// After more than this many ticks it is refused in any case.
-const MAX_DELAYED_WAIT_TICK_COUNT: u64 = 20;
-/// The budget of a tick is one refusal for this many admissions of the previous tick. A refusal costs
-/// about an eighth of a short request.
-const ADMISSIONS_PER_REFUSAL: usize = 4;
-/// Its minimum, so that a few hundred clients of long statements are refused without delay.
-const MIN_REFUSALS_PER_TICK: usize = 50;
+const MAX_DELAYED_WAIT_TICK_COUNT: u64 = 50;
+/// The budget of a thread that has its core to itself. A refusal and its retry take 15-45 µs, mostly
+/// for sockets and for a session that is in no CPU cache, so this is 2-4% of the thread.
+const REFUSALS_PER_TICK: usize = 100;
+/// The slowest node still refuses a few hundred clients within a second.
+const MIN_REFUSALS_PER_TICK: usize = 25;
 /// At most this many transactions begin per turn of the event loop, so replies from log nodes and
 /// statements of open transactions go first.
 const ADMISSIONS_PER_TURN: usize = 48;
@@ -125,16 +125,11 @@ impl<Job> DatabaseQueue<Job> {
 
 /// The refusals of a node in one tick. Databases use it in turn.
 struct RefusalBudget {
+    count_per_tick: usize,
     remaining_count: usize,
-    admission_count: usize,
 }
 
 impl RefusalBudget {
-    fn from_admission_count(count: usize) -> Self {
-        let remaining_count = (count / ADMISSIONS_PER_REFUSAL).max(MIN_REFUSALS_PER_TICK);
-        Self { remaining_count, admission_count: 0 }
-    }
-
     fn get_max_wait_tick_count(&self) -> u64 {
         if self.remaining_count > 0 { MAX_WAIT_TICK_COUNT } else { MAX_DELAYED_WAIT_TICK_COUNT }
     }
@@ -199,7 +194,10 @@ impl<Job> AdmissionQueue<Job> {
                 last_database: None,
                 shared_until_tick: 0,
             },
-            refusals: RefusalBudget::from_admission_count(0),
+            refusals: RefusalBudget {
+                count_per_tick: REFUSALS_PER_TICK,
+                remaining_count: REFUSALS_PER_TICK,
+            },
             current_tick: 0,
         }
     }
@@ -216,6 +214,12 @@ impl<Job> AdmissionQueue<Job> {
     /// Iterates over the first job of each database.
     pub fn list_first_jobs(&self) -> impl Iterator<Item = &Job> {
         self.queues.values().filter_map(|queue| Some(&queue.get_first_request()?.job))
+    }
+
+    /// `speed` is the part of a core that the thread gets while it has work.
+    pub fn set_speed(&mut self, speed: f32) {
+        self.refusals.count_per_tick =
+            ((REFUSALS_PER_TICK as f32 * speed) as usize).max(MIN_REFUSALS_PER_TICK);
     }
 
     pub fn set_database_limit(&mut self, limit: usize) {
@@ -308,7 +312,6 @@ impl<Job> AdmissionQueue<Job> {
                 skipped_count += 1;
                 continue;
             };
-            self.refusals.admission_count += usize::from(!is_refused);
             match self.holds.iter_mut().find(|(scope, _)| scope.contains(group, database)) {
                 Some((_, held_jobs)) => held_jobs.push((group, database, job)),
                 None => return Some(Admission { job, is_refused }),
@@ -319,7 +322,7 @@ impl<Job> AdmissionQueue<Job> {
 
     pub fn handle_tick(&mut self) {
         self.current_tick += 1;
-        self.refusals = RefusalBudget::from_admission_count(self.refusals.admission_count);
+        self.refusals.remaining_count = self.refusals.count_per_tick;
     }
 
     pub fn hold_requests(&mut self, scope: HoldScope) {
@@ -442,14 +445,15 @@ mod tests {
 
     #[test]
     fn large_pool_gets_a_bounded_rate_of_refusals() {
-        assert_eq!(run_clients(900, 0), (0, 100 * MIN_REFUSALS_PER_TICK));
+        assert_eq!(run_clients(2000, 0), (0, 100 * REFUSALS_PER_TICK));
         // No request waits for more than `MAX_DELAYED_WAIT_TICK_COUNT`.
-        assert!((9_000..11_000).contains(&run_clients(2100, 0).1));
+        assert!((19_000..21_000).contains(&run_clients(10_000, 0).1));
     }
 
     #[test]
     fn priority_and_urgent_requests_precede_a_backlog_whose_refusals_are_delayed() {
         let mut queue = AdmissionQueue::new();
+        queue.set_speed(0.5);
         (0..200).for_each(|_| queue.push(GroupId(1), DatabaseId(1), "blocked"));
         queue.push(GroupId(1), DatabaseId(1), "blocked urgent");
         (0..=MAX_WAIT_TICK_COUNT).for_each(|_| queue.handle_tick());

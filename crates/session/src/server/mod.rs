@@ -53,6 +53,9 @@ use crate::session::{Job, Restoration, Session, SharedState};
 /// How often requests that wait for another resource than the thread are considered again.
 const RESOURCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
+/// A client that has waited this long for a refusal must not wait that long for the next.
+const MIN_DELAYED_REFUSAL_WAIT: Duration = Duration::from_secs(1);
+
 /// No request leaves the queue beyond this. With 8,192 open transactions, whose requests do not
 /// queue, the stacks then take 49,000 of the 65,530 mappings that Linux allows by default.
 const MAX_COROUTINE_COUNT: usize = 16_000;
@@ -117,6 +120,8 @@ struct Slot {
     arrival_time: Cell<Instant>,
     /// The budget of refusals must not delay the queued request.
     is_urgent: Cell<bool>,
+    /// The session's latest refusal was delayed, so its next transaction goes first.
+    has_delayed_refusal: Cell<bool>,
     /// The session is one of an operator's command.
     is_operator: bool,
 }
@@ -178,6 +183,11 @@ impl SessionServer {
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
             activity: RefCell::default(),
         })
+    }
+
+    /// `speed` is the part of a core that the event loop gets while it has work.
+    pub fn set_speed(&self, speed: f32) {
+        self.queue.borrow_mut().set_speed(speed);
     }
 
     pub fn set_max_coroutine_count(&self, count: usize) {
@@ -456,7 +466,7 @@ impl SessionServer {
 
     fn queue_job(&self, job: QueuedJob) {
         let (group, database) = (job.slot.attachment.group, job.slot.attachment.database.get_id());
-        let has_priority = job.has_priority();
+        let has_priority = job.has_priority() || job.slot.has_delayed_refusal.take();
         job.slot.is_urgent.set(has_priority || job.has_session_locks());
         match has_priority {
             true => self.queue.borrow_mut().push_with_priority(group, database, job),
@@ -537,6 +547,7 @@ impl SessionServer {
             quorum_watch: QuorumWatch::default(),
             arrival_time: Cell::new(Instant::now()),
             is_urgent: Cell::new(false),
+            has_delayed_refusal: Cell::new(false),
             is_operator: is_operator(&request.state),
         }))
     }
@@ -546,6 +557,9 @@ impl SessionServer {
         job.is_refused = admission.is_refused;
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
+        if job.is_refused && slot.arrival_time.get().elapsed() > MIN_DELAYED_REFUSAL_WAIT {
+            slot.has_delayed_refusal.set(true);
+        }
         // Such a job may have locks, or a transaction, of which the slot knows nothing yet.
         let state = job.restoration.as_ref().map(|restoration| &restoration.state);
         let has_session_locks = slot.attachment.retained_state.borrow().has_session_locks

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use celldb_protocol::session::OPERATOR_APPLICATION_NAME;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::cell::{run_scenario, sleep_millis};
+use crate::cell::{SimulatedCell, run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -28,6 +29,67 @@ fn requests_beyond_the_coroutine_limit_wait_and_are_refused() {
             let expected = if index < 3 { "<pg_sleep>; (); SELECT 1" } else { "ERROR 53000" };
             assert_eq!(client.receive().await, format!("{expected}; idle"));
         }
+    });
+}
+
+/// Returns sleeping clients, until whose end no transaction of the owner is admitted.
+async fn fill_owner(cell: &SimulatedCell) -> Vec<Client> {
+    let mut sleepers = Vec::new();
+    for _ in 0..6 {
+        sleepers.push(Client::connect(cell, 0).await);
+    }
+    cell.get_owner().server.set_max_coroutine_count(8);
+    for (sleeper, seconds) in sleepers.iter().zip([4, 60, 60, 60, 60, 60]) {
+        sleeper.submit(Messages::new().query(&format!("SELECT pg_sleep({seconds})")));
+        sleep_millis(10).await;
+    }
+    sleepers
+}
+
+#[test]
+fn one_request_of_an_operator_at_a_time_skips_the_queue() {
+    run_scenario(async |cell| {
+        let settings = [("application_name", OPERATOR_APPLICATION_NAME)];
+        let [mut first, mut second] = [(); 2].map(|()| Client::open(&cell, 0, &settings));
+        for operator in [&mut first, &mut second] {
+            operator.send(Messages::new().sync()).await;
+        }
+        let _sleepers = fill_owner(&cell).await;
+        first.submit(Messages::new().query("SELECT pg_sleep(1)"));
+        sleep_millis(10).await;
+        assert_eq!(second.query("SELECT 1 AS a").await, "ERROR 53000; idle");
+        assert_eq!(first.receive().await, "<pg_sleep>; (); SELECT 1; idle");
+        assert_eq!(second.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn delayed_refusals_delay_no_login_and_the_retry_goes_first() {
+    run_scenario(async |cell| {
+        let mut clients = Vec::new();
+        for _ in 0..900 {
+            clients.push(Client::connect(&cell, 0).await);
+        }
+        let _sleepers = fill_owner(&cell).await;
+        // This allows 25 refusals per tick.
+        cell.get_owner().server.set_speed(0.25);
+        let start_time = Instant::now();
+        for client in &clients {
+            client.submit(Messages::new().query("SELECT pg_sleep(60)"));
+        }
+        Client::connect(&cell, 0).await;
+        assert!(start_time.elapsed() < Duration::from_secs(1));
+
+        // The first sleeper ends 0.3 s after this refusal, and one of the queued requests can follow.
+        let [retrying, .., last] = &mut clients[750..] else { unreachable!() };
+        assert_eq!(retrying.receive().await, "ERROR 53000; idle");
+        assert!(start_time.elapsed() > Duration::from_secs(3));
+        assert_eq!(last.count_unread_replies(), 0);
+        retrying.submit(Messages::new().query("SELECT 1 AS a"));
+        sleep_millis(10).await;
+        clients[0].receive().await;
+        clients[0].submit(Messages::new().query("SELECT pg_sleep(60)"));
+        assert_eq!(clients[750].receive().await, "<a>; (1); SELECT 1; idle");
     });
 }
 

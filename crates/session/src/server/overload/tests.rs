@@ -147,7 +147,7 @@ fn latency_without_a_queue_keeps_its_throughput() {
 fn accepted_requests_of_a_large_pool_are_fast_and_few_are_refused() {
     let outcome = run_workload(Workload { client_count: 1600, capacity: 2000, ..WORKLOAD });
     assert_eq!(outcome.finished_count, 20_000);
-    assert!(outcome.refusal_count < 8_000, "{outcome:?}");
+    assert!(outcome.refusal_count <= 10_000, "{outcome:?}");
     assert!(outcome.total_latency_millis < 150 * outcome.finished_count, "{outcome:?}");
 }
 
