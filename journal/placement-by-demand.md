@@ -14,7 +14,7 @@ On [ten cells](time-breakdown.md), payments fell 20-41 s behind while the machin
 | The owner's latency | Not built. It includes locks and page replicas, which follow the tenant to any node |
 | A thread that spins, or times its own wake-ups | Not built. It would measure an idle node, at a cost on every node |
 
-The size of a backlog is unknown, because it waits in the client's pool. A standing queue simply adds half, and makes the load at least that of a whole node.
+The size of a backlog is unknown, because it waits in the client's pool. A standing queue simply adds half.
 
 ## When a busy tenant moves
 
@@ -48,6 +48,16 @@ One tenant sends twice what its slowed owner serves, beside two idle nodes. Thes
 | Shares a core with seven spinning processes | 1.4 |
 | Stopped for 85% of every 5 ms, like the node that it tries first | 5.2-6.3, with the first version |
 
+With 48 tenants that send 2.4-3.8 times what three slowed nodes serve, two runs made no handoff.
+
+## Separate machines
+
+One run of the first version, on one cell whose log nodes and client machines were short of CPU, had a longest payment of 15 s with a zone dark. It does not compare with the earlier release's 7 s on other machines.
+
+- A node at speed 0.4 lost its groups, as intended. One that was 93% busy shed four groups and then served more requests at 77%.
+- The cell made 12 more handoffs than the earlier release while the zone was dark, and page misses per request rose from 1.07 to 1.31, against 1.05 to 1.18. A few groups moved twice, because several nodes chose the same target.
+- Two owners at speeds above 0.8 were 72-75% busy with 260 active sessions, and kept their neighbors. "Count a node with a standing queue as busy" would have evicted those, and the next commit undoes it. Their tenants most likely waited for slow log nodes, to which cold caches add fetches. A queue thus makes a node shed only from 78% busy. Neither form was measured against the other.
+
 ## What was wrong
 
 - **The hold hid the load.** A tenant left a slow node and returned 7 s later. The hold had lowered its last reported load, so its new owner took it for a light group. Recent peaks now decide that, and a return to a slower node assumes the worst case of no batching.
@@ -55,10 +65,9 @@ One tenant sends twice what its slowed owner serves, beside two idle nodes. Thes
 - **A contended host makes every idle node look fast.** A tenant with one client moved for nothing. Such a tenant now stays. One with a queue can still try each idle node of such a host once.
 - **Returns oscillated** where requests do not batch, and the square understates the load: up to ten handoffs in two steady minutes. No group returns to a busy tenant's node now.
 - **The longer hold let an overloaded group return.** With shedding disabled, the independent check saw one handoff during an overload: a return that had become due, and that the 100 ms hold used to postpone. A group with a backlog now never returns.
-- **Half was too little for a tenant that is bound by latency.** In one run of the first version on separate machines, a node at speed 0.4 lost its groups as intended. Another, at speed 0.88, was 72% busy with 260 active sessions for 30 s. Its load of 0.8 stayed below the threshold, so it kept six neighbors, and the cell's longest payment took 17 s. A queue now makes a node busy. Whether that shortens such a stall is not measured.
 
 ## Open questions
 
-- A slow page replica also exhausts a pool. Its tenant then loses its neighbors, which does not help.
+- A slow page replica also exhausts a pool. Above 78% busy, its owner then sheds neighbors, which helps little. The time that requests wait for pages would tell the two causes apart.
 - A drain and a slow network link still hand groups off in succession order, and shedding corrects that afterwards.
 - Two busy tenants in one group cannot be separated.

@@ -14,7 +14,7 @@ use celldb_protocol::{CellMap, Epoch, GroupId, NodeId, ZoneId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-const NODE_COUNT: usize = 21;
+const COMPUTE_NODE_COUNT: usize = 21;
 const GROUP_COUNT: usize = 64;
 const DATABASE_COUNT: usize = 4000;
 /// The hot spot moves among this many databases.
@@ -112,7 +112,7 @@ impl Cell {
     /// Returns a cell that has run at `total_demand` for 10 s.
     fn start(seed: u64, total_demand: f32) -> Self {
         let create_entry = |id: u32| {
-            let role = if (id as usize) < NODE_COUNT { Role::Compute } else { Role::Log };
+            let role = if (id as usize) < COMPUTE_NODE_COUNT { Role::Compute } else { Role::Log };
             let zone = ZoneId((id % 3) as u8);
             (NodeId(id), NodeEntry { name: id.to_string(), role, zone, is_drained: false })
         };
@@ -134,7 +134,7 @@ impl Cell {
             rand::seq::index::sample(&mut random, GROUP_COUNT, LARGE_DATABASE_COUNT).into_vec();
         group_indexes.extend((LARGE_DATABASE_COUNT..DATABASE_COUNT).map(|rank| rank % GROUP_COUNT));
         let mut cell = Self {
-            nodes: (0..NODE_COUNT).map(create_node).collect(),
+            nodes: (0..COMPUTE_NODE_COUNT).map(create_node).collect(),
             groups: (0..GROUP_COUNT).map(create_group).collect(),
             map,
             group_indexes,
@@ -188,7 +188,7 @@ impl Cell {
     }
 
     fn stop_zone(&mut self, zone: usize) {
-        (zone..NODE_COUNT).step_by(3).for_each(|node| self.nodes[node].started_at = None);
+        (zone..COMPUTE_NODE_COUNT).step_by(3).for_each(|node| self.nodes[node].started_at = None);
         for index in 0..GROUP_COUNT {
             let order = &self.map.groups[&get_group_id(index)].succession;
             let preferred_owners = self.get_preferred_owners((zone + 1) % 3, index);
@@ -202,7 +202,7 @@ impl Cell {
     }
 
     fn start_zone(&mut self, zone: usize) {
-        for index in (zone..NODE_COUNT).step_by(3) {
+        for index in (zone..COMPUTE_NODE_COUNT).step_by(3) {
             let node = &mut self.nodes[index];
             (node.balancer, node.estimator) = (create_balancer(index), LoadEstimator::default());
             node.started_at = Some(self.now);
@@ -219,7 +219,7 @@ impl Cell {
     fn run(&mut self, seconds: u32) {
         for _ in 0..seconds * TICKS_PER_SECOND {
             self.now += 1;
-            for node in 0..NODE_COUNT {
+            for node in 0..COMPUTE_NODE_COUNT {
                 if self.nodes[node].started_at.is_some() {
                     let sample = self.serve_requests(node);
                     self.exchange_reports(node, &sample);
@@ -272,7 +272,8 @@ impl Cell {
     }
 
     fn exchange_reports(&mut self, index: usize, sample: &NodeSample) {
-        let peers = (0..NODE_COUNT).filter(|peer| *peer != index && self.is_eligible(*peer));
+        let peers =
+            (0..COMPUTE_NODE_COUNT).filter(|peer| *peer != index && self.is_eligible(*peer));
         let peers = peers.map(|peer| NodeId(peer as u32)).collect();
         let node = &mut self.nodes[index];
         while let Some((_, sender, report)) = node.reports.pop_front_if(|it| it.0 <= self.now) {
@@ -472,7 +473,7 @@ fn moves_nothing_at_three_times_the_capacity() {
                 cell.run(2);
             }
             cell.nodes.iter_mut().step_by(4).for_each(|node| node.speed = 0.6);
-            cell.set_demand(3.0 * NODE_COUNT as f32);
+            cell.set_demand(3.0 * COMPUTE_NODE_COUNT as f32);
             cell.run(30);
             // Admission has refused all but the last requests.
             cell.groups.iter_mut().for_each(|group| group.backlog = 5.0 * group.demand);

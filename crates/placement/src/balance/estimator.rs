@@ -25,7 +25,7 @@ const QUEUE_LENGTH_PER_IDLE_SHARE: f32 = 2500.0;
 const LATENCY_BOUND_BUSY_SHARE: f32 = 0.5;
 const LATENCY_BOUND_QUEUE_LENGTH: f32 = 192.0;
 /// Clients keep most of a backlog, so its size is unknown. A standing queue adds this fraction to
-/// the load, and makes it at least 1.
+/// the load.
 const MAX_BACKLOG_FRACTION: f32 = 0.5;
 /// The ticks with a queue, less those without, from which it is standing.
 const STANDING_QUEUE_TICKS: u32 = 10;
@@ -92,7 +92,7 @@ impl LoadEstimator {
         let running_share = sample.cpu_share.min(busy_share);
         let load = estimate_load(busy_share.max(running_share / self.machine_speed).min(1.0));
         let queue_age = self.queue_tick_count as f32 / STANDING_QUEUE_TICKS as f32;
-        let backlog = (load * MAX_BACKLOG_FRACTION).max(1.0 - load) * queue_age;
+        let backlog = load * MAX_BACKLOG_FRACTION * queue_age;
 
         let times = sample.groups.iter().map(|group| group.running_time);
         let total_time = times.clone().sum::<f32>().max(f32::MIN_POSITIVE);
@@ -143,7 +143,7 @@ mod tests {
             ("saturated", 1.0, 0.9, 0.0, 30, (1.5, 0.9, true)),
             ("one long query", 1.0, 1.0, 0.0, 1, (1.0, 1.0, false)),
             ("exhausted pool on a stolen machine", 0.8, 0.6, 0.48, 240, (1.5, 0.52, true)),
-            ("exhausted pool on a fast machine", 0.72, 0.62, 0.0, 260, (1.0, 0.86, true)),
+            ("pool waits for slow log nodes", 0.72, 0.62, 0.0, 260, (0.78, 0.86, true)),
             ("small pool on a throttled node", 0.6, 0.06, 0.0, 8, (1.5, 0.1, true)),
             ("idle transactions", 0.1, 0.1, 0.0, 500, (0.01, 1.0, false)),
         ] {
