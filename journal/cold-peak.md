@@ -56,7 +56,7 @@ Next comes the busiest compute node, whose event loop ran for up to 0.95 of the 
 
 A replica stores an image only for a page that it has just served, and a patch otherwise. An owner left its zone's replica once it awaited 24 pages more there. With every disk queue long, all owners did so, and read from replicas with patches. The local replica then missed those fetches, and stored patches too.
 
-A second cause is likely, but was not isolated: a slow transaction commits after its pages have left the log node's cache of a few MiB.
+A second cause is that a slow transaction commits after its pages have left the log node's cache of a few MiB. [disk-time.md](disk-time.md) counts both.
 
 ## Options
 

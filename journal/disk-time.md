@@ -6,7 +6,7 @@ One machine's disk saturates below the peak of a cold cell, and reads per page t
 
 ## Method
 
-**The cell.** `demo --cold --reuse --tls --proxy --threads 8 --pool-size 200 --ramp-up 8 --warm-up 10 --rate 40000 --zone a`, on a 32-core virtual machine of its own, with temporary counters. The runs of one table follow each other on the same data, once each. Every answer was verified, but the audit was skipped.
+**The cell.** `demo --cold --reuse --tls --proxy --threads 8 --pool-size 200 --ramp-up 8 --warm-up 10 --rate 40000 --zone a`, on a 32-core virtual machine of its own, with temporary counters. Each variant ran once, on the data that the previous one had left. Every answer was verified, but the audit was skipped.
 
 **The replay.** A temporary build recorded the commits and fetches of a quarter of the cell: 1,000 databases in 8 groups, 680,000 requests. A program replayed them four times, in virtual time, on three page services with the real page files, 9 MiB of memory and tables of 384 KiB. It counts transfers and is deterministic. Figures are means of seconds 30 to 210, which span several merges of all runs. It has no log, no scrubbing and no choice of replica, and the repetition makes joined patches a little too small.
 
@@ -14,15 +14,15 @@ One machine's disk saturates below the peak of a cold cell, and reads per page t
 
 The serving replica stores a patch instead of an image if it no longer has the page when the commit arrives. In the saturated cell, by the time from the fetch to the page's first change:
 
-| | Stored as a patch: under 0.3 s; 0.3-1 s; later | Fetches sent to another zone | Reads per page, 10-40 s after the fault |
+| | Stored as a patch: under 0.3 s; 0.3-1 s; later | Fetches sent to another zone | Reads per page, from 10 s after the fault |
 |---|---|---|---|
-| Unchanged, while the disk kept up | 5%; 1%; 5% | 9% | |
+| Unchanged, first phase | 5%; 1%; 5% | 9% | |
 | Unchanged, saturated | **13-16%**; 1-3%; 8-12% | 18-33% | 1.31-1.36 |
 | Reservations outside the cache, a larger minimum cache, 10 ms of margin for leaving the zone | 4-6%; 1-3%; 8-10% | 18-29% | 1.24 |
 | Also no fetch in another zone, larger write buffers and lazier merges | 8-18%; 1-2%; 3-6% | 2% | 1.12-1.21 |
 
 - **A queued fetch took a place in the cache** from its arrival, and counted as a whole page. A long queue therefore evicted the pages whose commits were still to come, and even its own reservations. Reservations now have their own table.
-- **The cache held a few hundred milliseconds of fetches,** and less when slow flushes let the write buffers grow. It now keeps the stored frame, of 1.4 KB on average, and the flush decompresses it again. In the replay that took pages with several records from 5% to 3% by itself, and from 9% to 2% on the busier replicas after a zone loss. It costs one more decompression per changed page, outside the page thread.
+- **The cache held a few hundred milliseconds of fetches,** and less when slow flushes let the write buffers grow. It now keeps the stored frame, of 1.4 KB on average, and the flush decompresses it again. In the replay that took pages with several records from 5% to 3% by itself, and from 9% to 2% half a minute after a zone loss. It costs one more decompression per changed page, outside the page thread, and 12-16% more bytes in flushes after a zone loss, since more changes become images.
 - **Fetches in another zone** cost about one read each: in the replay, sending a random 20% there took reads per page from 0.98 to 1.19.
 
 A wrong guess was that larger write buffers are free. They take the cache's memory, which the last row shows.
@@ -42,3 +42,30 @@ A replica that serves nothing merged all runs at 0.8 patches per page. But only 
 | That, and 1.2 patches per page instead | 7.8 | 3.9; 5.2 | 0.87 | 1.63 | 1.05 |
 
 The choice is merges of patches, at 0.75 instead of 0.8 per page, because a replica now stays closer to that limit. Garbage stays at 40%: with 50% or 60%, a small group exceeded the bound on space in `garbage_stays_bounded_and_leaves_idle_group`. A higher growth factor trades bytes for operations, since each step reads from every input, and makes a fetch search 8.4 indexes instead of 6.1. Larger write buffers shrink the cache. No stored format changes.
+
+## Result in the cell
+
+**The cell still saturates its disk.** Each range is over phases of 10 s. The zone freezes after the first or second phase.
+
+| | Served per second | Reads per page | Fetches in another zone | Mean latency of a disk read, ms | CPU that the host withheld, s |
+|---|---|---|---|---|---|
+| `3c2a4991` | 30,800-37,700 | 1.18-1.40 | 9-33% | 2.4-4.5 | 2 |
+| Reservations, larger minimum cache, margin of 10 ms | 32,300-39,100 | 1.21-1.28 | 18-29% | 3.4-4.2 | 14 |
+| Also merges of patches, garbage of 55%, growth of 10, tables of twice the size, no scrubbing | 36,300-39,300 | 1.17-1.29 | 13-20% | 2.7-4.1 | 5 |
+| Also a margin of 500 ms, write buffers of 35%, and almost no hole punching | **36,700-42,800** | **1.09-1.24** | 2% | **1.9-3.1** | 8 |
+| The chosen changes, on another machine and with later changes to compute nodes and placement | 31,300-36,800 | 1.23-1.39 | 11-24% | 2.9-4.2 | 35 |
+| Also polling for completions | 32,100-34,000 | 1.23-1.30 | 21-32% | 3.8-4.3 | 16 |
+
+Payments reached the clients' timeout, of 20 or 30 s, in every run. The last two rows show no gain from the chosen changes. They fetched about a tenth more pages per request than the first, for an unknown reason, and have no baseline on their machine. The fourth row stored 2.3 bytes per database byte, against 1.6-1.7 in the others, because it kept its free extents.
+
+## What stands in the way
+
+- **Fetches in another zone** are the largest remaining cause of extra reads. Without them the busiest log node served 9,100 fetches/s and the least busy 800, and a fetch still took 11-18 ms with a disk latency of 2-3 ms. The busiest node's page thread or its 64 slots are then the likely limit. A run with 160 slots timed out without output.
+- **The rule for leaving a zone is unchanged,** because the two settings need opposite rules. On one shared disk, leaving only adds reads. On separate machines, it is the only relief from a slow or busy replica. Latency in ticks of 10 ms does not tell an owner which it faces.
+- **Untried:** choosing the replica by a hash of the page once a group overloads its own, so that each page keeps one replica with images; a log node that reports whether its disk has spare capacity; and a separate run for the pages that never change, which would by calculation save up to 40% of each merge of all runs.
+
+## CPU of log nodes
+
+Of the samples in the saturated cell, page threads have 41%, event loops 35%, compression and merges 20%, and log flushes 2%. The kernel has over a third, led by context switches and interrupts. Searching the tables' indexes has 5%.
+
+The last row above used `IORING_SETUP_DEFER_TASKRUN`, and slept for 200 µs instead of waking for each completion while 8 or more transfers were in flight. Page threads took 81-88 µs per request instead of 72-97, or 81-83 instead of 86-97 after the fault. That is one run each, with no more requests served, so it is not merged.
