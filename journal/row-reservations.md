@@ -58,7 +58,14 @@ The sale has no failure that a client sees, so it starts no predictor. With 200 
 
 ## The limit
 
-The new balance depends on the previous commit, so it leaves only once that is durable. One row therefore allows one commit per durable write and client round trip. With the tester's transaction and pgbench, 1, 4, 24 and 96 clients made 235, 311, 326 and 279 commits/s, and 96 clients at `READ COMMITTED` 303. The 770/s of `e20f9aff` need a commit of about 1 ms, and were not reproduced on that machine. A transaction with longer pauses after its freeze is limited by those instead.
+The new balance depends on the previous commit, so it leaves only once that is durable. One row therefore allows one commit per durable write and client round trip. With the tester's transaction and pgbench, 1, 4, 24 and 96 clients made 235, 311, 326 and 279 commits/s, and 96 clients at `READ COMMITTED` 303. In a quieter minute, with commits of 0.9 to 1.4 ms, the same five runs gave 578, 1,027, 913, 630 and 660. So 96 clients have not been seen to reach the 770/s of `e20f9aff`, which was not run on that machine. They make 0.6 to 1.0 times the rate of 4 clients, and the cause of that gap was not isolated. [The batching policy](batching-policy.md) counts 32 requests in flight as a backlog, even if they only wait for a lock.
+
+| The tester's script, commits/s, alternately | 4 clients | 96 clients |
+|---|---|---|
+| `3c2a4991` | 328, 384, 411 | 68, 93, 88 |
+| `1f744e57` | 453, 402, 463 | 376, 337, 384 |
+
+A transaction with longer pauses after its freeze is limited by those instead.
 
 ## What failed
 
