@@ -66,7 +66,7 @@ fn one_request_of_an_operator_at_a_time_skips_the_queue() {
 #[test]
 fn delayed_refusals_delay_no_login_and_the_retry_goes_first() {
     run_scenario(async |cell| {
-        let mut clients = Vec::new();
+        let mut clients = vec![connect_with_table(&cell).await];
         for _ in 0..900 {
             clients.push(Client::connect(&cell, 0).await);
         }
@@ -80,16 +80,16 @@ fn delayed_refusals_delay_no_login_and_the_retry_goes_first() {
         Client::connect(&cell, 0).await;
         assert!(start_time.elapsed() < Duration::from_secs(1));
 
-        // The first sleeper ends 0.3 s after this refusal, and one of the queued requests can follow.
+        // The first sleeper ends 0.3 s after this refusal. The first insert then takes the key.
         let [retrying, .., last] = &mut clients[750..] else { unreachable!() };
         assert_eq!(retrying.receive().await, "ERROR 53000; idle");
         assert!(start_time.elapsed() > Duration::from_secs(3));
         assert_eq!(last.count_unread_replies(), 0);
-        retrying.submit(Messages::new().query("SELECT 1 AS a"));
+        retrying.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
         sleep_millis(10).await;
         clients[0].receive().await;
-        clients[0].submit(Messages::new().query("SELECT pg_sleep(60)"));
-        assert_eq!(clients[750].receive().await, "<a>; (1); SELECT 1; idle");
+        clients[0].submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+        assert_eq!(clients[750].receive().await, "INSERT 0 1; idle");
     });
 }
 
