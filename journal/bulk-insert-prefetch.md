@@ -29,6 +29,15 @@ Only the first 128 writes of a transaction, and then one in 32, now announce the
 
 With all that, loading 150,000 payments through a cache of 6 MiB on one busy machine took 20 and 34 s, against 25 and 34 s before. It still made 12,000 fetches for 83,000 pages. A database counted as cached after 512 hits in a row, and the work on one prefetched batch has more. The next batch then waited for each page. Flushes had always had that defect, which the announcements of single writes hid.
 
-Each further page of a fetch now adds 64 hits to that threshold. An insert of 1,000 rows into a deep index takes 67 fetches instead of 511, for the same 1,831 pages. The table above precedes this change, and no load has been timed with it.
+Each further page of a fetch now adds 64 hits to that threshold. An insert of 1,000 rows into a deep index takes 67 fetches instead of 511, for the same 1,831 pages. The table above precedes this change.
+
+That defect was real, but it was the wrong explanation for the load, which makes as many fetches as before it was fixed:
+
+| Loading 150,000 payments through 6 MiB, on a busy machine | Fetches | Pages | Seconds, alternately |
+|---|---|---|---|
+| `3c2a4991` | 101,000 | 162,000 | 40, and twice stopped at 45 |
+| With all changes, without link-time optimization | 14,000 | 91,000 | 30, 39, 36 |
+
+The remaining fetches have only 6.5 pages on average, and their source was not examined. The load was not repeated on separate machines.
 
 The tests are `hits_on_a_prefetched_batch_do_not_end_the_prefetching`, `fetches_the_leaves_of_a_bulk_insert_in_batches`, `bulk_insert_reports_the_error_of_its_first_failing_row` and `fetches_the_pages_of_copied_rows_in_batches`.
