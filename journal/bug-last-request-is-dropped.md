@@ -6,10 +6,10 @@
 
 **Cause.** The gateway and the proxy ended a session as soon as they read the end of its input, although a request was queued or running.
 
-**Fix.** They go on with the requests that have arrived, and discard the replies. That lasts until a second after the running request began, or for 5 s in a replication stream.
+**Fix.** They go on with the input of a replication stream for up to 5 s, and discard the replies.
+
+**Open.** The `COMMIT` is still dropped. Running SQL requests for a second after they began [caused a double debit](bug-abandoned-request-commits-late.md), and was undone.
 
 **Rejected.** Running every request to its end, as PostgreSQL does. A client that has timed out would keep its locks and its share of an overloaded owner.
 
-**Cost.** A request of a client that has crashed can run for up to a second longer.
-
-**Test.** `last_confirmation_is_dropped.py` and `last_commit_is_dropped.py` in `tests/known_issues`.
+**Test.** `last_confirmation_is_dropped.py` in `tests/known_issues`. `last_commit_is_dropped.py` is an expected failure.

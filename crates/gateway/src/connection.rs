@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::replication::POLL_MESSAGE;
-use celldb_postgres_wire::{RequestScanner, UnansweredRequest, backend, compute_closing_deadline};
+use celldb_postgres_wire::{RequestScanner, STREAM_GRACE_PERIOD, UnansweredRequest, backend};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::proxy::FRAME_HEADER_BYTES;
 use celldb_protocol::session::MIGRATION_TIMEOUT;
@@ -31,8 +31,8 @@ const COPY_DATA_TAG: u8 = b'd';
 struct RequestProgress {
     scanner: RequestScanner,
     is_busy: bool,
-    /// When the latest request was submitted, unless another gateway or a proxy finishes the requests.
-    submission_time: Option<Instant>,
+    /// Whether the session has continued in another cell, whose gateway gets the remaining input.
+    is_forwarded: bool,
 }
 
 pub async fn serve_connection(
@@ -130,11 +130,9 @@ impl Connection<'_> {
         let mut progress = RequestProgress { is_busy, ..RequestProgress::default() };
         let outcome = self.relay_requests(stream, &mut progress).await;
         if matches!(outcome, Err(ConnectionEnd::Closed)) {
-            if let Some(time) = progress.submission_time {
-                let is_streaming = self.gateway.is_streaming(self.registration.id);
-                let deadline = compute_closing_deadline(time.into_std(), is_streaming).into();
-                let completion = self.finish_requests(stream, progress, deadline);
-                Box::pin(tokio::time::timeout_at(deadline, completion)).await.ok();
+            if !progress.is_forwarded && !self.registration.is_proxied {
+                let completion = self.finish_confirmations(stream, progress);
+                Box::pin(tokio::time::timeout(STREAM_GRACE_PERIOD, completion)).await.ok();
             }
             Box::pin(tokio::time::timeout(MIGRATION_TIMEOUT, self.finish_migration(stream)))
                 .await
@@ -143,15 +141,14 @@ impl Connection<'_> {
         outcome
     }
 
-    /// Runs the requests that a client has sent just before it left, and discards their replies.
-    async fn finish_requests(
+    /// Runs the remaining input of a closed replication stream, and discards the replies.
+    async fn finish_confirmations(
         &self,
         stream: &mut ClientStream,
         RequestProgress { mut scanner, mut is_busy, .. }: RequestProgress,
-        deadline: Instant,
     ) -> Result<(), ConnectionEnd> {
         let Registration { id, ref mailbox, .. } = self.registration;
-        while Instant::now() < deadline {
+        while self.gateway.is_streaming(id) {
             if !is_busy {
                 is_busy = self.submit_next_request(stream, &mut scanner).await?;
                 if !is_busy {
@@ -193,7 +190,7 @@ impl Connection<'_> {
     async fn relay_requests(
         &self,
         stream: &mut ClientStream,
-        RequestProgress { scanner, is_busy, submission_time }: &mut RequestProgress,
+        RequestProgress { scanner, is_busy, is_forwarded }: &mut RequestProgress,
     ) -> Result<Bytes, ConnectionEnd> {
         let Registration { id, ref mailbox, ref throttle, mut keepalive, is_proxied, .. } =
             self.registration;
@@ -217,8 +214,6 @@ impl Connection<'_> {
                 *is_busy = self.submit_next_request(stream, scanner).await?;
                 if *is_busy && is_proxied {
                     continue;
-                } else if *is_busy {
-                    *submission_time = Some(Instant::now());
                 }
             }
             if !*is_busy && poller.take_due_poll() {
@@ -282,7 +277,7 @@ impl Connection<'_> {
                 Delivery::Fatal(error) => return Ok(error),
                 Delivery::Moved => {
                     if let Some(outcome) = Box::pin(self.follow_database(stream)).await {
-                        *submission_time = None;
+                        *is_forwarded = true;
                         return outcome;
                     }
                 }

@@ -18,7 +18,7 @@ pub use cleanup::{
     binds_paged_query, is_retryable_state, is_session_cleanup, is_transient_state,
     starts_with_bare_sync,
 };
-pub use closing::compute_closing_deadline;
+pub use closing::STREAM_GRACE_PERIOD;
 pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, list_frames, split_frame};
 pub use reader::Reader;
 pub use termination::UnansweredRequest;

@@ -7,8 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_event_loop::ThinkTimer;
 use celldb_postgres_wire::backend::encode_fatal_error;
-use celldb_postgres_wire::startup::{ProxyPurpose, StartupPacket};
-use celldb_postgres_wire::{RequestScanner, compute_closing_deadline};
+use celldb_postgres_wire::startup::{ProxyPurpose, Startup, StartupPacket};
+use celldb_postgres_wire::{RequestScanner, STREAM_GRACE_PERIOD};
+use celldb_protocol::credentials::Access;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::proxy::{FromProxy, write_control_frame};
 use celldb_protocol::session::{CancelKey, HOLD_TIMEOUT};
@@ -55,7 +56,9 @@ pub async fn serve_client(proxy: Arc<Proxy>, socket: TcpStream) {
         StartupPacket::CancelRequest { process_id, secret } => {
             return proxy.cancellations.cancel_request(CancelKey { process_id, secret });
         }
-        StartupPacket::Startup(_) => run_session(&proxy, &mut client, packet_bytes).await,
+        StartupPacket::Startup(startup) => {
+            run_session(&proxy, &mut client, is_role_login(startup), packet_bytes).await
+        }
         _ => {
             encode_fatal_error(&sql_error!(PROTOCOL_VIOLATION, "expected a startup packet")).into()
         }
@@ -75,7 +78,17 @@ async fn close_client(mut client: Peer) -> std::io::Result<u64> {
     tokio::io::copy(&mut client.stream, &mut tokio::io::sink()).await
 }
 
-async fn run_session(proxy: &Proxy, client: &mut Peer, startup_packet: Vec<u8>) -> LastOutput {
+/// The users whose passwords are in the cell map are named after their database.
+fn is_role_login(Startup { user, database, .. }: Startup) -> bool {
+    Access::ALL.iter().all(|access| access.format_user_name(&database) != user)
+}
+
+async fn run_session(
+    proxy: &Proxy,
+    client: &mut Peer,
+    is_role: bool,
+    startup_packet: Vec<u8>,
+) -> LastOutput {
     let login = Box::pin(timeout(HOLD_TIMEOUT, log_in(&proxy.gateways, client, &startup_packet)));
     let (upstream, key) = match login.await {
         Ok(Ok(login)) => login,
@@ -91,8 +104,8 @@ async fn run_session(proxy: &Proxy, client: &mut Peer, startup_packet: Vec<u8>) 
         cancellations: proxy.cancellations.register_session(key),
         think_timer: ThinkTimer::default(),
         outage: None,
+        is_role,
         last_move_time: None,
-        request_time: Instant::now(),
         closing_deadline: None,
     };
     let Err(last_output) = session.run(upstream).await;
@@ -108,11 +121,12 @@ struct Session<'a> {
     think_timer: ThinkTimer,
     /// Present from the loss of a gateway until another one has passed on a reply, or has lasted.
     outage: Option<Outage>,
+    /// A role's session never leaves a working gateway. Its owner would check the role's password
+    /// again, and only after closing the attachment through that gateway.
+    is_role: bool,
     /// The latest attempt to leave a working gateway.
     last_move_time: Option<Instant>,
-    /// When the latest request began.
-    request_time: Instant,
-    /// Present once the client has left. The requests that it has sent may run until then.
+    /// Present once the client has left. The input of a replication stream may run until then.
     closing_deadline: Option<Instant>,
 }
 
@@ -164,7 +178,9 @@ impl<'a> Session<'a> {
                         self.outage = None;
                     }
                     Ok(GatewayEvent::Fatal(error)) => return Err(error),
-                    Ok(GatewayEvent::Idle) if self.pool.should_leave(assignment.gateway) => {
+                    Ok(GatewayEvent::Idle)
+                        if !self.is_role && self.pool.should_leave(assignment.gateway) =>
+                    {
                         return Ok(RelayEnd::MoveRequested);
                     }
                     Ok(_) => {}
@@ -202,6 +218,7 @@ impl<'a> Session<'a> {
     /// The busiest sessions ask most often, so they get the permits first.
     fn should_leave_slow_gateway(&self, gateway: &Gateway) -> bool {
         gateway.has_move_permit()
+            && !self.is_role
             && self.copy.is_movable()
             && self.last_move_time.is_none_or(|time| time.elapsed() >= MIN_MOVE_INTERVAL)
             && self.pool.should_leave(gateway)
@@ -213,11 +230,13 @@ impl<'a> Session<'a> {
         if self.copy.has_request() {
             return Ok(());
         }
+        if self.closing_deadline.is_some() && !self.copy.is_streaming() {
+            return Err(Bytes::new());
+        }
         match self.scanner.take_request(&self.client.input) {
             Ok(Some(length)) => {
                 let data = self.client.take_input(length);
                 self.think_timer.record_request();
-                self.request_time = Instant::now();
                 if self.copy.begin_request(data) {
                     self.cancellations.record_request();
                 }
@@ -240,8 +259,10 @@ impl<'a> Session<'a> {
         tokio::select! {
             biased;
             result = self.client.transfer(should_read) => if result.is_err() {
-                let (time, is_streaming) = (self.request_time.into_std(), self.copy.is_streaming());
-                self.closing_deadline = Some(compute_closing_deadline(time, is_streaming).into());
+                if !self.copy.is_streaming() {
+                    return Err(Bytes::new());
+                }
+                self.closing_deadline = Some(Instant::now() + STREAM_GRACE_PERIOD);
             },
             () = self.cancellations.wait_for_cancellation() => self.copy.cancel_request(),
         }

@@ -23,12 +23,17 @@ use crate::peer::Peer;
 use crate::relay::serve_client;
 use crate::slowness::Speed;
 
-const STARTUP_PACKET: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
-
 #[derive(Default)]
 struct MockCell {
+    /// The client's user in the database `shop`, if it is not `shop`.
+    user: Option<&'static str>,
     refuses_resumptions: bool,
     resumption_count: Cell<u32>,
+}
+
+fn encode_startup_packet(cell: &MockCell) -> Vec<u8> {
+    let body = format!("\0\x03\0\0user\0{}\0database\0shop\0\0", cell.user.unwrap_or("shop"));
+    [&(body.len() as u32 + 4).to_be_bytes(), body.as_bytes()].concat()
 }
 
 async fn serve_session(mut socket: TcpStream, index: u8, cell: Rc<MockCell>) -> io::Result<()> {
@@ -36,7 +41,7 @@ async fn serve_session(mut socket: TcpStream, index: u8, cell: Rc<MockCell>) -> 
     socket.read_exact(&mut request).await?;
     let is_login = request[11] == ProxyPurpose::Login as u8;
     if is_login {
-        socket.read_exact(&mut [0; STARTUP_PACKET.len()]).await?;
+        socket.read_exact(&mut encode_startup_packet(&cell)).await?;
     }
     let mut peer = Peer::new(Box::new(socket));
     let data = Bytes::from(vec![b'D', 0, 0, 0, 5, index]);
@@ -93,7 +98,7 @@ async fn start_session(cell: &Rc<MockCell>) -> (Arc<Proxy>, Peer, usize) {
     let (port, listener) = listen().await;
     let mut client = Peer::new(Box::new(TcpStream::connect(("127.0.0.1", port)).await.unwrap()));
     spawn_local(serve_client(Arc::clone(&proxy), listener.accept().await.unwrap().0));
-    client.output.extend_from_slice(STARTUP_PACKET);
+    client.output.extend(encode_startup_packet(cell));
     assert_eq!(client.receive_frame().await.unwrap()[0], b'K');
     let index = receive_gateway_index(&mut client).await;
     (proxy, client, index)
@@ -154,4 +159,19 @@ fn session_keeps_a_slow_gateway_if_the_other_refuses_it() {
         }
         assert_eq!(cell.resumption_count.get(), 1);
     });
+}
+
+#[test]
+fn only_the_session_of_a_role_keeps_a_slow_gateway() {
+    for (user, expected_move_count) in [("shop", 1), ("shop_readonly", 1), ("clerk", 0)] {
+        run_with_stopped_clock(async {
+            let cell = Rc::new(MockCell { user: Some(user), ..MockCell::default() });
+            let (proxy, mut client, slow_index) = start_session(&cell).await;
+            proxy.gateways.gateways[slow_index].set_speed(Speed::Slow);
+            for _ in 0..5 {
+                run_query(&mut client, "select").await;
+            }
+            assert_eq!(cell.resumption_count.get(), expected_move_count, "{user}");
+        });
+    }
 }

@@ -1,6 +1,5 @@
 """A `COMMIT` that a client sends just before it disconnects is dropped, although PostgreSQL runs it.
 
-It runs only for a second after the client has left, so a starved machine may drop a few.
 --control waits 0.3 s before closing.
 """
 
