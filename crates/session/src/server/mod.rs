@@ -118,8 +118,8 @@ struct Slot {
     quorum_watch: QuorumWatch,
     /// When the latest request arrived.
     arrival_time: Cell<Instant>,
-    /// The budget of refusals must not delay the queued request.
-    is_urgent: Cell<bool>,
+    /// For how long after `arrival_time` the budget of refusals may delay the queued request.
+    max_refusal_delay: Cell<Duration>,
     /// The session's latest refusal was delayed, so its next transaction goes first.
     has_delayed_refusal: Cell<bool>,
     /// The session is one of an operator's command.
@@ -316,9 +316,12 @@ impl SessionServer {
 
     fn handle_tick(&self) {
         self.queue.borrow_mut().handle_tick();
+        let now = Instant::now();
         // A retry waits for the request of a closed attachment.
-        let is_urgent =
-            |job: &QueuedJob| job.slot.is_urgent.get() || job.slot.attachment.is_closed();
+        let is_urgent = |QueuedJob { slot, .. }: &QueuedJob| {
+            now - slot.arrival_time.get() >= slot.max_refusal_delay.get()
+                || slot.attachment.is_closed()
+        };
         self.queue.borrow_mut().prioritize_expired_requests(is_urgent);
         self.load.handle_tick(|database| self.queue.borrow().count_requests(database));
         self.queue.borrow_mut().set_database_limit(self.load.get_admission_limit());
@@ -377,7 +380,7 @@ impl SessionServer {
             ToCompute::Cancel(id) => {
                 if let Some(slot) = self.find_slot(&link, id) {
                     slot.attachment.cancel_on_request();
-                    slot.is_urgent.set(true);
+                    slot.max_refusal_delay.set(Duration::ZERO);
                 }
             }
             ToCompute::RestartIdleTimer(id) => {
@@ -467,7 +470,8 @@ impl SessionServer {
     fn queue_job(&self, job: QueuedJob) {
         let (group, database) = (job.slot.attachment.group, job.slot.attachment.database.get_id());
         let has_priority = job.has_priority() || job.slot.has_delayed_refusal.take();
-        job.slot.is_urgent.set(has_priority || job.has_session_locks());
+        let delay = if has_priority { Duration::ZERO } else { job.get_max_refusal_delay() };
+        job.slot.max_refusal_delay.set(delay);
         match has_priority {
             true => self.queue.borrow_mut().push_with_priority(group, database, job),
             false => self.queue.borrow_mut().push(group, database, job),
@@ -546,7 +550,7 @@ impl SessionServer {
             load: self.load.open_database(request.database),
             quorum_watch: QuorumWatch::default(),
             arrival_time: Cell::new(Instant::now()),
-            is_urgent: Cell::new(false),
+            max_refusal_delay: Cell::new(Duration::ZERO),
             has_delayed_refusal: Cell::new(false),
             is_operator: is_operator(&request.state),
         }))

@@ -3,6 +3,8 @@
 //! Overload does not refuse them, so nothing is gained by making them wait behind newer requests. The
 //! selection affects only the order: the session decides what a refusal means for each message.
 
+use std::time::Duration;
+
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_postgres_wire::{is_session_cleanup, list_frames};
 
@@ -21,10 +23,18 @@ impl QueuedJob {
             || is_boundary_request(session, &job.data)
     }
 
+    /// Returns for how long after the request's arrival the budget of refusals may delay it.
+    pub(super) fn get_max_refusal_delay(&self) -> Duration {
+        // A restored session's settings do not apply yet, and it may have waited for an earlier owner.
+        if self.job.restoration.is_some() || self.has_session_locks() {
+            return Duration::ZERO;
+        }
+        self.session.get_statement_timeout().unwrap_or(Duration::MAX)
+    }
+
     /// Returns whether the request may release a lock, for which others wait.
-    pub(super) fn has_session_locks(&self) -> bool {
+    fn has_session_locks(&self) -> bool {
         self.slot.attachment.retained_state.borrow().has_session_locks
-            || self.job.restoration.as_ref().is_some_and(|it| it.state.has_session_locks)
     }
 }
 

@@ -234,6 +234,10 @@ impl Session {
         self.block.status == Status::Idle
     }
 
+    pub fn get_statement_timeout(&self) -> Option<Duration> {
+        self.context.settings.borrow().get_values().statement_timeout
+    }
+
     /// Returns whether a transaction may hold a snapshot or locks.
     pub fn has_open_transaction(&self) -> bool {
         self.block.has_open_transaction()

@@ -94,6 +94,29 @@ fn delayed_refusals_delay_no_login_and_the_retry_goes_first() {
 }
 
 #[test]
+fn refusal_is_not_delayed_beyond_the_statement_timeout() {
+    run_scenario(async |cell| {
+        let mut clients = Vec::new();
+        for _ in 0..900 {
+            clients.push(Client::connect(&cell, 0).await);
+        }
+        clients[898].query("SET statement_timeout = 300").await;
+        clients[899].query("SET statement_timeout = 1500").await;
+        let _sleepers = fill_owner(&cell).await;
+        cell.get_owner().server.set_speed(0.25);
+        let start_time = Instant::now();
+        for client in &clients {
+            client.submit(Messages::new().query("SELECT pg_sleep(60)"));
+        }
+        for (index, expected_millis) in [(898, 500..800), (899, 1500..1800), (750, 3000..5200)] {
+            assert_eq!(clients[index].receive().await, "ERROR 53000; idle");
+            let millis = start_time.elapsed().as_millis();
+            assert!(expected_millis.contains(&millis), "client {index} waited for {millis} ms");
+        }
+    });
+}
+
+#[test]
 fn a_request_ends_after_30_seconds_without_a_quorum_whatever_it_waits_for() {
     run_scenario(async |cell| {
         let (mut holder, mut waiter) =
