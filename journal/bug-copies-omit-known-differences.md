@@ -11,6 +11,8 @@
 
 Only the first prevents its loss. The others name a difference that remains.
 
+**A bug of the fix.** An independent tester (a model) revoked the owner's `SELECT` on a materialized view, and the export failed when it counted the rows. It now counts only the views that it may read. `check_export_skips_row_count_of_unreadable_view` shows it.
+
 **Rejected.**
 - `REVOKE` could stop `nextval` and `CREATE TABLE` in the source, except for superusers. But the documented way back is to drop the import's schema, which would not restore those grants.
 - A margin on the copy's sequences only postpones a collision.

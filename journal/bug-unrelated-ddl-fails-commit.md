@@ -6,7 +6,7 @@
 
 **Cause.** Validation knew which objects a statement had used, but not how it had named them. Each `*` counted as a use of all columns.
 
-**Fix.** The binder records an id for each pair of a name and a schema in which it has searched without finding the object. A namesake conflicts if it has such an id, or if its schema or a role has changed, because a path omits the schemas that are absent or unusable. The `*` of a plain `EXISTS` records nothing. The ids are hashes, whose collisions can only add a conflict. A statement on the default path has none.
+**Fix.** The binder records an id for each pair of a name and a schema in which it has searched without finding the object. A namesake conflicts if it has such an id, or if its schema or a role has changed, because a path omits the schemas that are absent or unusable. The `*` of a plain `EXISTS` records nothing, which [exposed a missed conflict](bug-new-column-rebinds-name.md). The ids are hashes, whose collisions can only add a conflict. A statement on the default path has none.
 
 This also closes three missed conflicts: a new column under `row IS NULL`, a table that shadows another under a path that the transaction has since left, and a function that `SET SCHEMA` moves.
 

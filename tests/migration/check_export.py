@@ -236,6 +236,16 @@ def check_load_names_view_that_lacks_rows(servers: Servers) -> None:
         assert "public.filtered has 0 rows in place of 1" in warnings and "intact" not in warnings, warnings
 
 
+def check_export_skips_row_count_of_unreadable_view(servers: Servers) -> None:
+    script = """CREATE TABLE t (id int); CREATE POLICY p ON t USING (true);
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE MATERIALIZED VIEW revoked AS SELECT 1; REVOKE SELECT ON revoked FROM CURRENT_USER"""
+    with servers.create_celldb_database() as url, servers.create_celldb_database() as copy_url:
+        servers.run_psql(url, script)
+        servers.run_psql(copy_url, servers.export_database(url))
+        assert list_outcomes(copy_url, ["SELECT matviewname FROM pg_matviews"]) == ["[('revoked',)]"]
+
+
 def check_dump_disables_psql_commands(servers: Servers) -> None:
     with servers.create_celldb_database() as url, servers.create_postgres_database() as copy_url:
         dump = servers.export_database(url)
@@ -257,6 +267,7 @@ def main() -> int:
         check_export_runs_no_function,
         check_previous_export_finds_only_sequences,
         check_load_names_view_that_lacks_rows,
+        check_export_skips_row_count_of_unreadable_view,
         check_dump_disables_psql_commands,
     ):
         checks[function.__name__] = partial(function, servers)

@@ -78,7 +78,7 @@ pub use routine::{
 use schema::SchemaIndex;
 pub use schema::{
     BUILT_IN_SCHEMAS, PUBLIC_SCHEMA, SYSTEM_SCHEMA, Schema, TEMPORARY_SCHEMA,
-    format_temporary_schema, get_lookup_id, parse_temporary_schema,
+    format_temporary_schema, get_column_lookup_id, get_lookup_id, parse_temporary_schema,
 };
 pub use search_path::{SearchPath, split_schemas};
 pub use security::{

@@ -1,7 +1,7 @@
 //! Schemas, and the look-up and printing of names through a catalog's search path.
 
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::QualifiedName;
@@ -42,7 +42,16 @@ pub fn parse_temporary_schema(name: &str) -> Option<u128> {
 /// Returns an id that stands for a look-up of `name` in `schema`, and that no object has. Other
 /// names can have the same id.
 pub fn get_lookup_id(schema: &str, name: &str) -> Oid {
-    FIRST_PASSWORD_ROW_ID + FxBuildHasher.hash_one((schema, name)) as Oid % OBJECT_ID_LIMIT
+    hash_lookup((schema, name))
+}
+
+/// Like [`get_lookup_id`], for a look-up of the column `name` in the relation `relation_id`.
+pub fn get_column_lookup_id(relation_id: Oid, name: &str) -> Oid {
+    hash_lookup((relation_id, name))
+}
+
+fn hash_lookup(key: impl Hash) -> Oid {
+    FIRST_PASSWORD_ROW_ID + FxBuildHasher.hash_one(key) as Oid % OBJECT_ID_LIMIT
 }
 
 #[derive(Clone, Debug, Default)]

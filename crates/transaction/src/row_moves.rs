@@ -10,6 +10,8 @@ use crate::{RowId, TableId};
 
 /// A statement that would need an older move fails with 40001.
 const MAX_MOVE_COUNT: usize = 16_384;
+/// The number of discarded ids that each table keeps individually.
+const MAX_DISCARDED_ID_COUNT: usize = 1_024;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RowMove {
@@ -31,10 +33,41 @@ pub(crate) struct RowMoves {
     discarded_ids: Vec<DiscardedIds>,
 }
 
+#[derive(Default)]
 struct DiscardedIds {
     table_id: TableId,
+    /// The highest position in `latest_ids` and `older_ids`.
     last_position: u64,
-    row_ids: RangeInclusive<RowId>,
+    /// Each with its position. They keep a purge of another table from widening `older_ids`.
+    latest_ids: VecDeque<(u64, RowId)>,
+    /// A range that covers all other ids, with their highest position.
+    older_ids: Option<(u64, RangeInclusive<RowId>)>,
+}
+
+impl DiscardedIds {
+    fn add_id(&mut self, position: u64, row_id: RowId) {
+        if self.latest_ids.len() == MAX_DISCARDED_ID_COUNT
+            && let Some((position, row_id)) = self.latest_ids.pop_front()
+        {
+            self.add_range(position, row_id..=row_id);
+        }
+        self.last_position = self.last_position.max(position);
+        self.latest_ids.push_back((position, row_id));
+    }
+
+    fn add_range(&mut self, position: u64, row_ids: RangeInclusive<RowId>) {
+        self.last_position = self.last_position.max(position);
+        let (last_position, range) = self.older_ids.get_or_insert((position, row_ids.clone()));
+        *last_position = position.max(*last_position);
+        *range = *range.start().min(row_ids.start())..=*range.end().max(row_ids.end());
+    }
+
+    /// Returns whether `row_id` may have been freed after `position`.
+    fn may_contain_id(&self, row_id: RowId, position: u64) -> bool {
+        self.last_position > position
+            && (self.latest_ids.iter().any(|entry| entry.0 > position && entry.1 == row_id)
+                || self.older_ids.iter().any(|ids| ids.0 > position && ids.1.contains(&row_id)))
+    }
 }
 
 impl RowMoves {
@@ -44,11 +77,7 @@ impl RowMoves {
             && let Some((position, oldest)) = self.moves.pop_front()
         {
             self.mark_discarded(oldest.table_id, position);
-            self.add_discarded_ids(
-                position,
-                oldest.table_id,
-                oldest.old_row_id..=oldest.old_row_id,
-            );
+            self.find_or_add_discarded_ids(oldest.table_id).add_id(position, oldest.old_row_id);
         }
     }
 
@@ -56,7 +85,7 @@ impl RowMoves {
         if self.deletions.len() == MAX_MOVE_COUNT
             && let Some((position, table_id, row_id)) = self.deletions.pop_front()
         {
-            self.add_discarded_ids(position, table_id, row_id..=row_id);
+            self.find_or_add_discarded_ids(table_id).add_id(position, row_id);
         }
         self.deletions.push_back((position, table_id, row_id));
     }
@@ -64,11 +93,8 @@ impl RowMoves {
     /// Returns whether a deletion or move after `position` has freed the id `row_id`, or whether a
     /// discarded one may have.
     pub fn has_removed_row(&self, table_id: TableId, row_id: RowId, position: u64) -> bool {
-        if self.discarded_ids.iter().any(|ids| {
-            ids.table_id == table_id
-                && ids.last_position > position
-                && ids.row_ids.contains(&row_id)
-        }) {
+        let discarded_ids = self.discarded_ids.iter().find(|ids| ids.table_id == table_id);
+        if discarded_ids.is_some_and(|ids| ids.may_contain_id(row_id, position)) {
             return true;
         }
         let deletions = self.deletions.iter().rev().copied().take_while(|entry| entry.0 > position);
@@ -78,26 +104,13 @@ impl RowMoves {
             .any(|row| row == (table_id, row_id))
     }
 
-    fn add_discarded_ids(
-        &mut self,
-        position: u64,
-        table_id: TableId,
-        row_ids: RangeInclusive<RowId>,
-    ) {
-        match self.discarded_ids.iter_mut().find(|ids| ids.table_id == table_id) {
-            Some(ids) => {
-                ids.last_position = ids.last_position.max(position);
-                ids.row_ids = *ids.row_ids.start().min(row_ids.start())
-                    ..=*ids.row_ids.end().max(row_ids.end());
-            }
-            None => {
-                self.discarded_ids.push(DiscardedIds {
-                    table_id,
-                    last_position: position,
-                    row_ids,
-                });
-            }
-        }
+    fn find_or_add_discarded_ids(&mut self, table_id: TableId) -> &mut DiscardedIds {
+        let index = self.discarded_ids.iter().position(|ids| ids.table_id == table_id);
+        let index = index.unwrap_or_else(|| {
+            self.discarded_ids.push(DiscardedIds { table_id, ..DiscardedIds::default() });
+            self.discarded_ids.len() - 1
+        });
+        &mut self.discarded_ids[index]
     }
 
     fn mark_discarded(&mut self, table_id: TableId, position: u64) {
@@ -119,7 +132,11 @@ impl RowMoves {
         }
         commit.discarded.into_iter().for_each(|(id, _)| self.mark_discarded(id, version));
         for ids in commit.discarded_ids {
-            self.add_discarded_ids(version, ids.table_id, ids.row_ids);
+            let merged_ids = self.find_or_add_discarded_ids(ids.table_id);
+            ids.latest_ids.into_iter().for_each(|(_, row_id)| merged_ids.add_id(version, row_id));
+            if let Some((_, row_ids)) = ids.older_ids {
+                merged_ids.add_range(version, row_ids);
+            }
         }
     }
 

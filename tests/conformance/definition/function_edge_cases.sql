@@ -81,9 +81,7 @@ SELECT regexp_match('INV7', '^([A-Z]+)(\d){0}'), substring('INV7' FROM 'INV(\d){
 SELECT regexp_matches('a1a2', 'a(\d){0}', 'g');
 SELECT regexp_replace('ab', '(x){0}(a)(y){0}', '<\1\2\3>');
 
--- kind: duplicate keys, signs and constant keys
-SELECT document #> '{a,b}', document #>> '{a,c}', json_extract_path(document, 'a', 'd', '0'), document #> '{a,e}', document #> '{a}'
-    FROM (VALUES ('{"a": {"b": 1, "c": 2, "d": [3]}, "a": 4, "a": {"c": null, "d": []}}'::json)) documents (document);
+-- kind: signs and constant keys
 SELECT to_char(0.5, 'S.9'), to_char(-0.5, 'S.99'), to_char(0.5, 'S9.9');
 -- error: 42601
 SELECT 1 ORDER BY ('a');

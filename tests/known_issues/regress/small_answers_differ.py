@@ -39,6 +39,12 @@ def define_case(name, template, trigger_value, control_value, setup=""):
 run_cases(
     [
         define_case(
+            "json_path_searches_duplicate_key",
+            """SELECT '{"a": {"b": 1}, "%s": {"c": 2}}'::json #> '{a,b}'""",
+            "a",
+            "d",
+        ),
+        define_case(
             "appended_literal_takes_modifier_of_domain",
             "SELECT array_append(ARRAY[amount], '%s') FROM products",
             "1.005",

@@ -354,9 +354,11 @@ const MATERIALIZED_VIEWS: &str = r"
 pub const REFRESH_TARGETS: &str = "
     SELECT relation_name, oid, relispopulated FROM relations WHERE relkind = 'm' ORDER BY oid";
 
-/// The populated materialized views, if any table forces row security. A function can hide which they read.
+/// The populated, readable materialized views, if any table forces row security.
+/// A function can hide which tables they read.
 pub const VIEWS_BESIDE_FORCED_POLICIES: &str = "
     SELECT relation_name FROM relations WHERE relkind = 'm' AND relispopulated
+        AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
         AND EXISTS (SELECT FROM relations WHERE relrowsecurity AND relforcerowsecurity) ORDER BY oid";
 
 const VIEW_STUBS: &str = concat!(

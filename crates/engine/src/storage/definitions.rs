@@ -8,7 +8,8 @@ use std::sync::Arc;
 use celldb_sql_binder::SessionHost;
 use celldb_sql_binder::system_catalog::RecordedQuery;
 use celldb_sql_catalog::{
-    Catalog, Column, Object, Oid, Role, get_lookup_id, get_row_type_oid, parse_temporary_schema,
+    Catalog, Column, Object, Oid, Role, get_column_lookup_id, get_lookup_id, get_row_type_oid,
+    parse_temporary_schema,
 };
 use celldb_sql_parser::ast::{QualifiedName, SecurityOption};
 use celldb_transaction::{CatalogRead, ColumnSchema, UsedCode, UsedDefinitions};
@@ -138,7 +139,14 @@ impl Comparison<'_> {
                 new.is_none_or(|new| !has_equal_columns(&old.columns, &new.columns))
             }
             // The names, columns and partitions of the used relations are compared separately.
-            Object::Table(_) | Object::Sequence(_) | Object::Schema(_) => false,
+            Object::Table(table) => new.and_then(Object::as_table).is_some_and(|new| {
+                let is_searched = |column: &&Column| {
+                    self.used_ids.contains(&get_column_lookup_id(new.id, &column.name))
+                };
+                let mut columns = new.columns.iter().filter(is_searched);
+                columns.any(|column| table.find_column(&column.name).is_none())
+            }),
+            Object::Sequence(_) | Object::Schema(_) => false,
             // They select the changes of a commit, and no result of a statement.
             Object::Publication(_) | Object::PublicationMember(_) => false,
         }

@@ -229,17 +229,41 @@ fn pending_credit_fails_only_if_a_discarded_deletion_may_have_freed_its_key() {
         (None, PURGE),
     ] {
         run_test(move |fixture| {
-            fixture.run("INSERT INTO accounts SELECT id, 0 FROM generate_series(1000, 17999) id");
+            fixture.run("INSERT INTO accounts SELECT id, 0 FROM generate_series(1000, 18999) id");
             let [payer, operator] =
                 fixture.begin(&format!("{BEGIN_READ_COMMITTED}; {CREDIT_FIRST}"));
             operator.run_all(&removal.map_or("ROLLBACK".to_owned(), |removal| {
                 format!("{removal}; INSERT INTO accounts VALUES (1, 0); COMMIT")
             }));
-            for id in (1000..18000).step_by(500) {
+            for id in (1000..19000).step_by(500) {
                 operator.run_all(&format!("{batch_change} WHERE id BETWEEN {id} AND {id} + 499"));
             }
             assert_eq!(payer.run("COMMIT") == "40001", removal.is_some(), "{removal:?}");
             assert_eq!(fixture.run(READ_FIRST), if removal.is_some() { "0" } else { "110" });
+        });
+    }
+}
+
+#[test]
+fn purge_of_another_table_fails_a_pending_credit_only_if_its_row_was_replaced() {
+    for (deleted_ids, is_replaced) in [("-1, 9", false), ("-1, 1, 9", true)] {
+        run_test(move |fixture| {
+            fixture.run("INSERT INTO accounts VALUES (-1, 0), (9, 0)");
+            fixture.run("CREATE TABLE purged (id int PRIMARY KEY)");
+            fixture.run("INSERT INTO purged SELECT generate_series(0, 16999)");
+            let [payer, operator] =
+                fixture.begin(&format!("{BEGIN_READ_COMMITTED}; {CREDIT_FIRST}"));
+            operator.run_all(&format!("DELETE FROM accounts WHERE id IN ({deleted_ids})"));
+            if is_replaced {
+                operator.run_all("INSERT INTO accounts VALUES (1, 0)");
+            }
+            operator.run_all("COMMIT");
+            for id in (0..17000).step_by(500) {
+                operator.run_all(&format!("DELETE FROM purged WHERE id < {id} + 500"));
+            }
+            assert_eq!(payer.run("COMMIT") == "40001", is_replaced, "{deleted_ids}");
+            // The operator has committed a credit too.
+            assert_eq!(fixture.run(READ_FIRST), if is_replaced { "0" } else { "120" });
         });
     }
 }

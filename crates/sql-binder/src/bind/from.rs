@@ -13,6 +13,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_fun
 use super::call::{check_plain_call, create_undefined_error, get_types};
 use super::expression::check_no_set_call;
 use super::limits::check_list_length;
+use super::lookup::list_relations_without_column;
 use super::object_name::has_records;
 use super::scope::{
     NamedColumn, Namespace, Qualifier, Range, RangeKind, check_distinct_names, find_column,
@@ -485,9 +486,19 @@ impl Binder<'_> {
         let (right, mut right_names) = self.bind_from_item(&join.right)?;
         let mut left_names = self.get_scope_mut().namespaces.pop().unwrap_or_default();
         check_distinct_names(left_names.ranges.iter(), &right_names, self.catalog)?;
+        let ranges = left_names.ranges.iter().chain(&right_names.ranges);
         let merged_names = match &join.condition {
-            JoinCondition::Using(names) => names.clone(),
+            JoinCondition::Using(names) => {
+                for name in names {
+                    let ids = list_relations_without_column(ranges.clone(), name);
+                    self.record_missing_column(ids, name);
+                }
+                names.clone()
+            }
             &JoinCondition::Natural { keyword, end } => {
+                // A new column of either input may become a join column.
+                let relation_ids = ranges.filter_map(|range| range.relation_id);
+                self.findings.row_type_oids.extend(relation_ids.map(get_row_type_oid));
                 let names = left_names.columns.iter().map(|column| column.name.clone());
                 let names: Vec<_> = names
                     .filter(|name| right_names.columns.iter().any(|column| column.name == *name))

@@ -53,6 +53,7 @@ impl Binder<'_> {
             Syntax::Row(fields) => return self.bind_constructor_fields(fields).map(Some),
             Syntax::WholeRow(name) => name.clone(),
             Syntax::Column { table: None, name } if self.find_visible_column(name)?.is_none() => {
+                self.record_column_lookup(name);
                 ast::QualifiedName { position: expr.position, ..ast::QualifiedName::new(name) }
             }
             _ => return Ok(None),
@@ -94,6 +95,7 @@ impl Binder<'_> {
             Syntax::Column { table: None, name: table }
                 if self.find_visible_column(table)?.is_none() =>
             {
+                self.record_column_lookup(table);
                 let table = ast::QualifiedName {
                     position: operand.position,
                     ..ast::QualifiedName::new(table)

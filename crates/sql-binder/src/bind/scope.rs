@@ -8,6 +8,7 @@ use celldb_sql_parser::ast::{self, Position, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
 use super::call::create_record;
+use super::lookup::list_relations_without_column;
 use super::variable::Referent;
 use super::{Binder, NameUse, ReferenceKind, row_identifier};
 use crate::system_catalog;
@@ -431,6 +432,14 @@ impl Binder<'_> {
         name: &str,
         position: Position,
     ) -> SqlResult<NamedColumn> {
+        match table {
+            // `table.name` may also be a variable.
+            Some(table) => {
+                let ids = list_relations_without_column(self.find_query_range(table), name);
+                self.record_missing_column(ids, name);
+            }
+            None => self.record_column_lookup(name),
+        }
         let referent = match table {
             Some(table) => self.resolve_qualified_name(table, name)?,
             None => self.resolve_name(name)?,

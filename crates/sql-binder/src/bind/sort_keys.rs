@@ -86,18 +86,20 @@ impl Binder<'_> {
     }
 
     fn find_output(
-        &self,
+        &mut self,
         key: &ast::Expr,
         outputs: &[Expr],
         columns: &[ResultColumn],
     ) -> SqlResult<Option<usize>> {
-        let scope = self.get_scope();
-        let is_group_key = scope.clause == Clause::GroupBy;
+        let is_group_key = self.get_scope().clause == Clause::GroupBy;
         let keyword = if is_group_key { "GROUP BY" } else { "ORDER BY" };
         match &key.kind {
             Syntax::Column { table: None, name } => {
-                if is_group_key && find_column(scope.get_columns(), name)?.is_some() {
-                    return Ok(None);
+                if is_group_key {
+                    self.record_column_lookup(name);
+                    if find_column(self.get_scope().get_columns(), name)?.is_some() {
+                        return Ok(None);
+                    }
                 }
                 let mut indexes = (0..columns.len()).filter(|&index| columns[index].name == *name);
                 let first = indexes.next();

@@ -105,3 +105,12 @@ fn reads_stored_documents_like_parsed_ones() {
         assert_eq!(session.query_rows(&format!("SELECT {outputs} FROM t")), expected, "{document}");
     }
 }
+
+/// PostgreSQL also searches the earlier members, but stored index entries depend on this result.
+#[test]
+fn json_path_follows_only_the_last_repeated_key() {
+    let document = r#"'{"a": {"b": 1}, "a": {"c": 2}}'::json"#;
+    let paths = format!("SELECT {document} #>> '{{a,b}}', {document} #>> '{{a,c}}'");
+    let mut session = TestSession::new("CREATE TABLE t (d json)");
+    assert_eq!(session.query_rows(&paths), session.query_rows("SELECT NULL::text, '2'::text"));
+}

@@ -63,25 +63,6 @@ impl Node for &str {
         split_children(self)
     }
 
-    /// An object can have a key several times. The result is the last value at the end of the path.
-    fn follow_path(self, path: &[Value]) -> SqlResult<Option<Self>> {
-        let mut candidates = vec![(self, path)];
-        while let Some((node, path)) = candidates.pop() {
-            let Some((step, rest)) = path.split_first() else { return Ok(Some(node)) };
-            let Some(step) = step.as_str() else { return Ok(None) };
-            if node.get_kind() == "array" {
-                let element =
-                    parse_index(step).map_or(Ok(None), |index| node.get_element(index))?;
-                candidates.extend(element.map(|element| (element, rest)));
-            } else {
-                let children = node.list_children()?.into_iter();
-                let members = children.filter(|(key, _)| key.as_deref() == Some(step));
-                candidates.extend(members.map(|(_, member)| (member, rest)));
-            }
-        }
-        Ok(None)
-    }
-
     fn to_value(self) -> SqlResult<Value> {
         Ok(Value::Json(trim_whitespace(self).to_owned()))
     }

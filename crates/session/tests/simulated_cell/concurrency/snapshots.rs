@@ -156,6 +156,51 @@ fn a_writer_conflicts_with_ddl_that_binds_its_query_differently() {
 }
 
 #[test]
+fn a_writer_conflicts_with_a_new_column_that_rebinds_a_name() {
+    let setup = "CREATE TABLE notes (note text); INSERT INTO notes VALUES ('old');
+        CREATE TABLE items (id int, spare text); INSERT INTO items VALUES (1, 'new');
+        CREATE FUNCTION count_items(note text) RETURNS bigint LANGUAGE sql
+            AS $$ SELECT count(*) FROM items WHERE note = 'old' $$;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT NULL::items'";
+    const OUTER_REFERENCE: &str =
+        "SELECT FROM notes WHERE EXISTS (SELECT * FROM items WHERE note = 'old')";
+    let names = Vec::from_iter((0..100).map(|index| format!("column_{index}"))).join(", ");
+    let nulls = ["NULL"; 100].join(", ");
+    let wide_query = format!(
+        "SELECT {names}, (SELECT note FROM items) FROM notes, (SELECT {nulls}) wide ({names})"
+    );
+    for query in [
+        wide_query.as_str(),
+        "SELECT EXISTS (SELECT * FROM items NATURAL JOIN notes)",
+        "SELECT count(*) FROM notes NATURAL JOIN items",
+        OUTER_REFERENCE,
+        "SELECT (SELECT note FROM items) FROM notes",
+        "SELECT (SELECT note FROM list_items()) FROM notes",
+        "SELECT count_items('old')",
+        "SELECT note FROM notes, items",
+        "SELECT FROM notes CROSS JOIN items JOIN notes other USING (note)",
+        "SELECT 1 AS note FROM items GROUP BY note",
+        "SELECT (SELECT note IS NULL FROM items) FROM notes note (content)",
+    ] {
+        for change in ["ADD note text DEFAULT 'new'", "RENAME spare TO note"] {
+            let definition = format!("ALTER TABLE items {change}");
+            check_steps(
+                setup,
+                &[&format!("BEGIN; {query}"), &definition, WRITE_AND_COMMIT],
+                "40001",
+            );
+        }
+    }
+    for (query, definition) in [
+        (OUTER_REFERENCE, "ALTER TABLE items ADD unrelated text"),
+        ("SELECT count_items('old')", "ALTER TABLE items ADD unrelated text"),
+        ("SELECT notes.note FROM notes, items", "ALTER TABLE items ADD note text"),
+    ] {
+        check_steps(setup, &[&format!("BEGIN; {query}"), definition, WRITE_AND_COMMIT], "COMMIT");
+    }
+}
+
+#[test]
 fn a_missing_table_moves_the_snapshot_or_counts_as_read() {
     const CREATE: &str = "CREATE TABLE reserves AS SELECT 5 AS balance";
     check_steps("", &["BEGIN; TABLE savings", CREATE, "TABLE reserves"], "(5)");
