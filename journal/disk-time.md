@@ -58,11 +58,41 @@ The choice is merges of patches, at 0.75 instead of 0.8 per page, because a repl
 
 Payments reached the clients' timeout, of 20 or 30 s, in every run. The last two rows show no gain from the chosen changes. They fetched about a tenth more pages per request than the first, for an unknown reason, and have no baseline on their machine. The fourth row stored 2.3 bytes per database byte, against 1.6-1.7 in the others, because it kept its free extents.
 
+## Rules for the choice of replica and for background work
+
+The fourth row's settings were turned into general rules. **None is merged:** no variant reached the rate, and the host withheld so much CPU that the served rates cannot be compared.
+
+- **Diversion.** A fetch of up to 24 pages stays on the local replica. Once that takes 5 ms, and three times as long as other zones in two windows of 0.5 s, a share of the hash space moves, by 1/16 to 1/4 per window. It returns by 1/64 per window below twice. The hash depends mostly on the database, and ten probes a second measure the less used side.
+- **Yielding.** A node is congested for 10 s after its fetches hold four slots on average. It then scrubs at a quarter of the rate, or a 16th in the first pass, allows 55% of garbage, and keeps spare extents up to that size.
+- **Sizes.** Tables of twice the size, write buffers of 35%, and 128 slots for fetches.
+- **Packed.** Owners keep no reused pages unpacked, as before `499586ad`.
+
+The rows ran in this order on one machine, for 40 s each, on the data that the previous one had left and without the audit. The base is `8acc951e`. Ranges are over phases of 10 s.
+
+| | CPU that the host withheld, s | Served, 1,000/s | Disk KB per request | Operations of merges per request | Reads per page | Fetches in another zone | Owners' misses per request, first phase | Page files, GiB |
+|---|---|---|---|---|---|---|---|---|
+| All four | 99 | 30-39 | 12.4-15.1 | 0.06-0.07 | 1.16-1.37 | 6-17% | 1.05 | 12.6 |
+| Unchanged | 1,886 | 12-31 | 14.5-19.6 | 0.08-0.14 | 1.22-1.28 | 11-18% | 1.12 | 11.6 |
+| Diversion, yielding | 309 | 24-27 | 14.9-15.9 | 0.10-0.11 | 1.22-1.35 | 20-28% | 1.15 | 12.8 |
+| All four, but a share of 0 | 278 | 31-34 | 13.9-15.8 | 0.04-0.07 | 1.21-1.30 | 3-12% | 1.09 | 13.2 |
+| Diversion | 810 | 23-30 | 17.4-19.8 | 0.12-0.16 | 1.16-1.35 | 24-49% | 1.12 | 12.5 |
+| Diversion, yielding, sizes | 532 | 20-24 | 13.4-15.5 | 0.05-0.07 | 1.26-1.35 | 13-17% | 1.15 | 13.4 |
+| Unchanged | 1,171 | 13-22 | 13.2-20.4 | 0.10-0.16 | 1.21-1.37 | 12-25% | 1.10 | 12.5 |
+| All four | 783 | 16-24 | 13.4-15.4 | 0.04-0.07 | 1.20-1.26 | 8-11% | 1.08 | 13.2 |
+
+The backlog grew in every phase. The slowest 1% had reached 21-42 s when the runs ended.
+
+- **Diversion failed.** It sent more fetches to other zones than the rule that it replaced. The likely cause is that a node with a queue for its 64 slots is three times slower than one without, even on the same disk: with the larger sizes, it diverted about half as many.
+- **It was a wrong guess that staying suffices.** With a share of 0, hedges and silence still moved 3-12% of the fetches. After the fault, a request took 1.6-1.8 device reads, which alone use 15-17 of its 25 µs.
+- **Yielding saves about a sixth of the disk's bytes,** and two thirds of the discards. Part of that is only a merge that falls after the run's end, or the first pass of scrubbing after the restart. With the sizes, the page files were 5-15% larger than in the unchanged runs, except in the first run. It would also delay `verifying pages` in a rolling restart. It never ran by itself.
+- **The sizes halve the operations of merges,** which is 3% of all operations.
+- **Unpacked pages explain about half of the additional fetches:** 1.05-1.09 misses per request without them and 1.10-1.15 with them, in the first phase. Later phases show no difference: 1.19-1.30 and 1.19-1.35, apart from those with timeouts. The runs after the first had 2 to 70 handoffs, without a visible effect. The other half is unexplained.
+
 ## What stands in the way
 
-- **Fetches in another zone** are the largest remaining cause of extra reads. Without them the busiest log node served 9,100 fetches/s and the least busy 800, and a fetch still took 11-18 ms with a disk latency of 2-3 ms. The busiest node's page thread or its 64 slots are then the likely limit. A run with 160 slots timed out without output.
+- **Fetches in another zone** are the largest remaining cause of extra reads. Without them the busiest log node served 9,100 fetches/s and the least busy 800, and a fetch still took 11-18 ms with a disk latency of 2-3 ms. The busiest node's page thread or its 64 slots are then the likely limit. A run with 160 slots timed out without output, and 128 have run only together with other changes.
 - **The rule for leaving a zone is unchanged,** because the two settings need opposite rules. On one shared disk, leaving only adds reads. On separate machines, it is the only relief from a slow or busy replica. Latency in ticks of 10 ms does not tell an owner which it faces.
-- **Untried:** choosing the replica by a hash of the page once a group overloads its own, so that each page keeps one replica with images; a log node that reports whether its disk has spare capacity; and a separate run for the pages that never change, which would by calculation save up to 40% of each merge of all runs.
+- **Untried:** a log node that reports whether its disk has spare capacity, and a separate run for the pages that never change, which would by calculation save up to 40% of each merge of all runs.
 
 ## CPU of log nodes
 
