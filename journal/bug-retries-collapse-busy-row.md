@@ -10,4 +10,4 @@
 
 **Cost.** The row's other writers wait from the insert on, and not only from the update.
 
-**Test.** `crates/session/tests/simulated_cell/reservations.rs`, whose ten tests all fail without the predictor, and `retries_collapse_hot_account.py`.
+**Test.** `crates/session/tests/simulated_cell/reservations.rs`, whose first ten tests all failed without the predictor, and `retries_collapse_hot_account.py`.

@@ -72,6 +72,7 @@ A transaction with longer pauses after its freeze is limited by those instead.
 - **Reserving rows in the order of their ids.** A transaction held a quiet row while it waited for the busiest, and the longest took 1.7 to 2.3 s. With the longest queue first, and priority in the others, it took 1.0 to 1.2 s.
 - **Failing early,** if the row had already changed. It gained nothing beyond the noise, because the row usually changes just after the request. Such a request now moves to the front, and fails after at most two holders. That took the longest of `zipf_two_times` from 2.7-3.5 s to 1.3-1.7 s.
 - **Cancelling every reservation in a deadlock.** With `FOR UPDATE` after a foreign key check, each cancellation admitted the next transaction into the same deadlock, and one run of four made a single commit. A reservation now stays if its owner's other locks block the request anyway, and such upgrades precede all reservations.
+- **Treating a wrong prediction as free.** [Six regressions followed](bug-reservations-delay-other-transactions.md). The figures above precede their fixes.
 
 ## Open
 
@@ -79,4 +80,4 @@ A transaction with longer pauses after its freeze is limited by those instead.
 - A retry with a new connection and new parameters, none of which determines the row, is protected only once that row dominates its shape. Its attempts have no bound.
 - If a row's queue is longer than 10 s, transactions leave it unprotected and can starve.
 - No deadlock includes a reservation, but an application that locks rows in both orders may deadlock more often. In `celldb verify` with 16 clients per database, 40P01 rose from 2.4-2.7% of the commits to 2.6-3.5%, while 40001 fell from 12% to 9-10%.
-- A predictor's memory, about 1 MiB at most, is not charged to its database.
+- A predictor's memory, about 2 MiB at most, is not charged to its database.

@@ -11,6 +11,7 @@ use celldb_sql_types::Value;
 use celldb_transaction::{RowId, TableId};
 use rustc_hash::{FxHashMap, FxHasher};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 /// A row is predicted from this score on. Its retry confirms any feature of a failed statement, so
 /// that takes a second transaction.
@@ -22,7 +23,10 @@ const MAX_FEATURE_ROW_COUNT: usize = 4;
 const MAX_PARAMETER_FEATURE_COUNT: usize = 16;
 pub(crate) const MAX_RETRY_ROW_COUNT: usize = 8;
 const MAX_SESSION_SCORE: i8 = 8;
-/// With full generations, the three maps take about 1 MiB.
+/// A row's ordinary writers get this multiple of the time for which a reservation has blocked them.
+const COOLDOWN_FACTOR: u32 = 2;
+const MAX_COOLDOWN: Duration = Duration::from_secs(4);
+/// With full generations, the maps take about 2 MiB.
 const MAX_GENERATION_LENGTH: usize = 1792;
 
 pub(crate) type RowKey = (TableId, RowId);
@@ -30,7 +34,8 @@ pub(crate) type RowList = SmallVec<[RowKey; 2]>;
 
 /// The hashes by which later statements are found to resemble one.
 pub(crate) struct StatementFeatures {
-    /// The command, the tables and the number of parameters.
+    /// The role, the command, the tables and the number of parameters. A role therefore reserves only
+    /// rows that its own transactions have requested to lock.
     pub shape: u64,
     /// All of the statement, which a retry on any session repeats.
     pub fingerprint: u64,
@@ -49,7 +54,8 @@ impl StatementFeatures {
         let tables = plan.get_table_locks().iter();
         let table_hash =
             tables.fold(0, |hash, lock| compute_hash((hash, lock.table_id, lock.mode)));
-        let shape = compute_hash((plan.get_command(), table_hash, parameters.len()));
+        let role_id = plan.get_catalog().get_role_id();
+        let shape = compute_hash((role_id, plan.get_command(), table_hash, parameters.len()));
         let text_feature = compute_hash((shape, text));
         let parameter_features = (parameters.iter().take(MAX_PARAMETER_FEATURE_COUNT).enumerate())
             .map(|parameter| compute_hash((shape, parameter)));
@@ -58,6 +64,10 @@ impl StatementFeatures {
             fingerprint: compute_hash((text_feature, parameters)),
             features: [shape, text_feature].into_iter().chain(parameter_features).collect(),
         }
+    }
+
+    fn get_parameter_features(&self) -> &[u64] {
+        &self.features[2..]
     }
 }
 
@@ -104,6 +114,8 @@ pub(crate) struct RetryHint {
     pub fingerprint: u64,
     /// The first is the one on which it has failed.
     pub rows: RowList,
+    /// The time from the statement to the failure.
+    pub duration: Duration,
 }
 
 #[derive(Default)]
@@ -111,8 +123,13 @@ pub(crate) struct ConflictPredictor {
     shapes: GenerationalMap<ShapeStatistics>,
     /// The rows on which statements with a feature have failed, each with its score.
     feature_rows: GenerationalMap<SmallVec<[(RowKey, u8); 1]>>,
+    /// By row.
+    cooldown_end_times: GenerationalMap<Option<Instant>>,
     /// By fingerprint.
     retry_rows: GenerationalMap<RowList>,
+    /// By shape and row: for each parameter, the feature that usually precedes a use of the row, and
+    /// its score.
+    usual_parameters: GenerationalMap<Vec<(u64, u8)>>,
 }
 
 impl ConflictPredictor {
@@ -133,7 +150,13 @@ impl ConflictPredictor {
             self.shapes.find_entry(statement.shape).is_some_and(|shape| shape.session_score >= 0);
         match session_hint {
             Some(hint) if hint.fingerprint == statement.fingerprint => hint.rows.clone(),
-            Some(hint) if shared_rows.is_none() && is_session_reliable => hint.rows.clone(),
+            Some(hint)
+                if shared_rows.is_none()
+                    && is_session_reliable
+                    && self.matches_usual_parameters(statement, hint.rows[0]) =>
+            {
+                hint.rows.clone()
+            }
             _ => shared_rows.unwrap_or_default(),
         }
     }
@@ -144,7 +167,31 @@ impl ConflictPredictor {
             let scores = self.feature_rows.find_entry(feature).into_iter().flatten();
             rows.extend(scores.filter(|entry| entry.1 >= MIN_PREDICTED_SCORE).map(|entry| entry.0));
         }
+        rows.retain(|row| self.matches_usual_parameters(statement, *row));
         rows
+    }
+
+    /// Returns false if a parameter has one value in over 80% of the uses of `row`, and another in
+    /// `statement`. That parameter probably selects the row, however well the other features predict it.
+    fn matches_usual_parameters(&mut self, statement: &StatementFeatures, row: RowKey) -> bool {
+        let entries = self.usual_parameters.find_entry(compute_hash((statement.shape, row)));
+        (entries.into_iter().flatten().zip(statement.get_parameter_features()))
+            .all(|((usual, score), feature)| usual == feature || *score < MIN_PREDICTED_SCORE)
+    }
+
+    fn record_parameters(&mut self, statement: &StatementFeatures, row: RowKey) {
+        let features = statement.get_parameter_features();
+        let entries = self.usual_parameters.get_or_insert(compute_hash((statement.shape, row)));
+        entries.resize(features.len(), (0, 0));
+        for ((usual, score), &feature) in entries.iter_mut().zip(features) {
+            if *usual == feature {
+                *score = (*score + 1).min(MAX_SCORE);
+            } else if *score > MISPREDICTION_PENALTY {
+                *score -= MISPREDICTION_PENALTY;
+            } else {
+                (*usual, *score) = (feature, 1);
+            }
+        }
     }
 
     /// Learns that the transaction of `statement` has failed on the first of `rows` after `duration`.
@@ -155,6 +202,7 @@ impl ConflictPredictor {
         duration: Duration,
     ) -> RetryHint {
         self.shapes.get_or_insert(statement.shape).add_duration(duration);
+        self.record_parameters(statement, rows[0]);
         for &feature in &statement.features {
             let scores = self.feature_rows.get_or_insert(feature);
             if let Some((_, score)) = scores.iter_mut().find(|(row, _)| *row == rows[0]) {
@@ -167,7 +215,7 @@ impl ConflictPredictor {
             }
         }
         self.retry_rows.get_or_insert(statement.fingerprint).clone_from(&rows);
-        RetryHint { shape: statement.shape, fingerprint: statement.fingerprint, rows }
+        RetryHint { shape: statement.shape, fingerprint: statement.fingerprint, rows, duration }
     }
 
     /// Learns that the transaction of `statement` has ended without a conflict after `duration`, and
@@ -180,10 +228,24 @@ impl ConflictPredictor {
     ) {
         let Some(statistics) = self.shapes.find_entry(statement.shape) else { return };
         statistics.add_duration(duration);
+        self.update_scores(statement, is_used);
+    }
+
+    /// Learns that no reservation at `statement` has led, or could have led, to a commit.
+    pub fn record_misprediction(&mut self, statement: &StatementFeatures) {
+        self.update_scores(statement, |_| false);
+    }
+
+    fn update_scores(&mut self, statement: &StatementFeatures, is_used: impl Fn(RowKey) -> bool) {
+        let mut used_rows = RowList::new();
         for &feature in &statement.features {
             let Some(scores) = self.feature_rows.find_entry(feature) else { continue };
             scores.retain(|(row, score)| {
-                *score = match is_used(*row) {
+                let is_used = is_used(*row);
+                if is_used && !used_rows.contains(row) {
+                    used_rows.push(*row);
+                }
+                *score = match is_used {
                     true => (*score + 1).min(MAX_SCORE),
                     false => score.saturating_sub(MISPREDICTION_PENALTY),
                 };
@@ -193,6 +255,19 @@ impl ConflictPredictor {
                 self.feature_rows.remove(feature);
             }
         }
+        used_rows.into_iter().for_each(|row| self.record_parameters(statement, row));
+    }
+
+    /// Returns the time until `row` may be reserved again.
+    pub fn get_cooldown(&mut self, row: RowKey) -> Duration {
+        let end_time = self.cooldown_end_times.find_entry(compute_hash(row)).and_then(|time| *time);
+        end_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now()))
+    }
+
+    /// Learns that a reservation of `row` has blocked its ordinary writers for `delay`.
+    pub fn record_writer_delay(&mut self, row: RowKey, delay: Duration) {
+        let cooldown = (self.get_cooldown(row) + delay * COOLDOWN_FACTOR).min(MAX_COOLDOWN);
+        *self.cooldown_end_times.get_or_insert(compute_hash(row)) = Some(Instant::now() + cooldown);
     }
 
     /// Learns whether a session's transaction has used the row on which its previous one had failed.

@@ -36,6 +36,7 @@ impl Transaction {
         if self.has_run_statement || receipt.is_some() {
             context.append_writes(receipt.as_ref())?;
         }
+        context.reservations.is_committed.set(true);
         if std::mem::take(&mut self.has_run_statement) {
             session.database.usage.commit_count.update(|count| count + 1);
         }

@@ -2,6 +2,9 @@
 //!
 //! Without that, all transactions that have frozen their snapshots fail once one of them commits, and
 //! the work per commit grows with the number of clients.
+//!
+//! A transaction reserves only a row that it is likely to lock exclusively and to commit within one
+//! lease. The time for which that blocks the row's ordinary writers is returned to them as a cooldown.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -28,8 +31,8 @@ const EXPIRY_PERIOD: Duration = Duration::from_secs(10);
 /// A reservation lasts for this multiple of the usual remaining duration of its transaction.
 const LEASE_FACTOR: u32 = 4;
 const MIN_LEASE: Duration = Duration::from_millis(100);
-const MAX_LEASE: Duration = Duration::from_secs(2);
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_LEASE: Duration = Duration::from_secs(1);
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WAIT: Duration = Duration::from_secs(10);
 const MAX_TRACED_STATEMENT_COUNT: usize = 32;
 
@@ -82,7 +85,8 @@ async fn expire_predictor(database: Weak<DatabaseState>) {
 async fn expire_reservations(transaction: Weak<TransactionContext>, lease: Duration) {
     sleep(lease).await;
     if let Some(transaction) = transaction.upgrade() {
-        transaction.session.get_locks().cancel_reservations(&transaction.session.lock_owner);
+        transaction.reservations.is_lease_expired.set(true);
+        transaction.end_lease(&[]);
     }
 }
 
@@ -105,13 +109,24 @@ pub(super) struct ReservationState {
     /// Whether the client has seen a result, so that the server cannot run the transaction again.
     is_interactive: Cell<bool>,
     statements: RefCell<Vec<TracedStatement>>,
-    lease_timer: Cell<Option<AbortHandle>>,
+    pub is_committed: Cell<bool>,
+    lease: RefCell<Option<Box<Lease>>>,
+    /// A transaction gets only one lease.
+    is_lease_expired: Cell<bool>,
 }
 
-impl ReservationState {
-    fn replace_lease_timer(&self, timer: Option<AbortHandle>) {
-        self.lease_timer.replace(timer).inspect(AbortHandle::abort);
-    }
+/// Lasts from a transaction's first reservation, and is never extended.
+struct Lease {
+    deadline: Instant,
+    timer: AbortHandle,
+    /// The reserved rows, each with the time for which it has blocked ordinary writers.
+    writer_delays: Vec<(RowKey, Duration)>,
+    /// The end of the period that `writer_delays` covers.
+    measurement_time: Instant,
+}
+
+fn create_target((table_id, row_id): RowKey) -> LockTarget {
+    LockTarget::Row(table_id, row_id)
 }
 
 impl Transaction {
@@ -132,15 +147,14 @@ impl Transaction {
             return Ok(());
         }
         reservations.has_block_statement.set(true);
+        context.measure_writer_delays(&[]);
         if !start_predictor(&session.database) {
             return Ok(());
         }
         if rows.can_advance_snapshot(plan.always_writes() || plan.locks_rows())
             && reservations.statements.borrow().len() < MAX_TRACED_STATEMENT_COUNT
         {
-            let text = session.context.get_current_query().unwrap_or_default();
-            let features = StatementFeatures::new(plan, &text, parameters);
-            let statement = context.reserve_predicted_rows(features, statement_timeout)?;
+            let statement = context.reserve_predicted_rows(plan, parameters, statement_timeout)?;
             reservations.statements.borrow_mut().push(statement);
         }
         if let Some(statement) = reservations.statements.borrow_mut().last_mut() {
@@ -163,27 +177,41 @@ impl TransactionContext {
 
     fn reserve_predicted_rows(
         &self,
-        features: StatementFeatures,
+        plan: &Plan,
+        parameters: &[Value],
         statement_timeout: Option<Duration>,
     ) -> SqlResult<TracedStatement> {
         let session = &*self.session;
+        let text = session.context.get_current_query().unwrap_or_default();
+        let features = StatementFeatures::new(plan, &text, parameters);
         let (mut rows, mut retry_rows) = (RowList::new(), RowList::new());
         let (mut lease, mut session_row) = (MIN_LEASE, None);
-        if let Some(predictor) = &mut *session.database.contention.predictor.borrow_mut()
+        // A locking clause may have `NOWAIT` or `SKIP LOCKED`, and otherwise waits for its own rows.
+        if !plan.locks_rows()
+            && let Some(predictor) = &mut *session.database.contention.predictor.borrow_mut()
             && let Some(duration) = predictor.find_duration(features.shape)
         {
             let hints = &mut *session.retry_hints.borrow_mut();
             let index = hints.iter().position(|hint| hint.shape == features.shape);
             let hint = index.map(|index| hints.remove(index));
-            retry_rows = predictor.take_retry_rows(&features, hint.as_ref());
-            session_row = hint
-                .filter(|hint| hint.fingerprint != features.fingerprint)
-                .map(|hint| hint.rows[0]);
-            rows = predictor.predict_rows(&features);
+            let is_repeated = |hint: &&RetryHint| hint.fingerprint == features.fingerprint;
+            if plan.writes_rows() {
+                retry_rows = predictor.take_retry_rows(&features, hint.as_ref());
+                session_row =
+                    hint.as_ref().filter(|hint| !is_repeated(hint)).map(|hint| hint.rows[0]);
+                rows = predictor.predict_rows(&features);
+            } else if let Some(hint) = hint.as_ref().filter(is_repeated) {
+                // Any other plain query could belong to a transaction that only reads.
+                retry_rows.clone_from(&hint.rows);
+            }
             rows.extend_from_slice(&retry_rows);
+            let duration = hint.map_or(duration, |hint| hint.duration.max(duration));
             lease = (duration * LEASE_FACTOR).clamp(MIN_LEASE, MAX_LEASE);
         }
-        if !rows.is_empty() {
+        rows.retain(|row| {
+            !session.get_locks().excludes_writers(&session.lock_owner, create_target(*row))
+        });
+        if !rows.is_empty() && !self.reservations.is_lease_expired.get() {
             rows.sort_unstable();
             rows.dedup();
             self.hold_reservations(&rows, lease, statement_timeout)?;
@@ -201,32 +229,98 @@ impl TransactionContext {
     fn hold_reservations(
         &self,
         rows: &[RowKey],
-        lease: Duration,
+        lease_duration: Duration,
         statement_timeout: Option<Duration>,
     ) -> SqlResult<()> {
-        let session = &*self.session;
-        let targets = rows.iter().map(|&(table_id, row_id)| LockTarget::Row(table_id, row_id));
-        let mut targets: SmallVec<[_; 4]> = targets.collect();
-        let session_timeouts =
-            [session.begin_lock_wait(targets[0]), statement_timeout.map(|timeout| timeout / 2)];
-        let timeouts = ReservationTimeouts {
-            total: session_timeouts.into_iter().flatten().fold(MAX_WAIT, Duration::min),
-            stall: lease.max(MIN_STALL_TIMEOUT),
-        };
-        self.reservations.replace_lease_timer(None);
+        let Self { session, reservations, .. } = self;
+        let mut targets: SmallVec<[_; 4]> = rows.iter().copied().map(create_target).collect();
+        let start_time = Instant::now();
+        let timeouts = [
+            session.begin_lock_wait(targets[0]),
+            statement_timeout.map(|timeout| timeout / 2),
+            (reservations.lease.borrow().as_ref())
+                .map(|lease| lease.deadline.saturating_duration_since(start_time)),
+        ];
+        let deadline = start_time + timeouts.into_iter().flatten().fold(MAX_WAIT, Duration::min);
+        if !self.wait_for_cooldowns(rows, deadline)? {
+            return Ok(());
+        }
+        let total = deadline.saturating_duration_since(Instant::now());
+        let timeouts = ReservationTimeouts { total, stall: STALL_TIMEOUT };
         let (locks, owner) = (session.get_locks(), &session.lock_owner);
         let has_waited = (locks.reserve_rows(owner, &mut targets, timeouts, &*session.interrupt))
             .inspect_err(|_| locks.cancel_reservations(owner))?;
         if has_waited {
-            metrics::counter!("celldb_compute_reservation_waits_total").increment(1);
-            session.database.contention.last_time.set(Some(Instant::now()));
+            self.record_reservation_wait();
         }
-        if owner.has_reservation() {
-            let timer =
-                spawn_local(expire_reservations(session.transaction.borrow().clone(), lease));
-            self.reservations.replace_lease_timer(Some(timer.abort_handle()));
+        if reservations.is_lease_expired.get() {
+            locks.cancel_reservations(owner);
+        } else if owner.has_reservation() {
+            let lease = &mut *reservations.lease.borrow_mut();
+            let lease = lease.get_or_insert_with(|| {
+                let transaction = session.transaction.borrow().clone();
+                let timer = spawn_local(expire_reservations(transaction, lease_duration));
+                let now = Instant::now();
+                Box::new(Lease {
+                    deadline: now + lease_duration,
+                    timer: timer.abort_handle(),
+                    writer_delays: Vec::new(),
+                    measurement_time: now,
+                })
+            });
+            lease.writer_delays.extend(rows.iter().map(|&row| (row, Duration::ZERO)));
         }
         Ok(())
+    }
+
+    fn record_reservation_wait(&self) {
+        metrics::counter!("celldb_compute_reservation_waits_total").increment(1);
+        self.session.database.contention.last_time.set(Some(Instant::now()));
+    }
+
+    /// Waits until all `rows` may be reserved. Returns false as soon as that would exceed `deadline`.
+    fn wait_for_cooldowns(&self, rows: &[RowKey], deadline: Instant) -> SqlResult<bool> {
+        let (contention, interrupt) = (&self.session.database.contention, &self.session.interrupt);
+        loop {
+            let cooldown = (contention.predictor.borrow_mut().as_mut())
+                .and_then(|predictor| rows.iter().map(|&row| predictor.get_cooldown(row)).max())
+                .unwrap_or_default();
+            if cooldown.is_zero() || Instant::now() + cooldown >= deadline {
+                return Ok(cooldown.is_zero());
+            }
+            self.record_reservation_wait();
+            interrupt.wait_deliberately(|| interrupt.wait(sleep(cooldown)))?;
+        }
+    }
+
+    /// Adds the time since the last call to each reservation that is costly now. `released_uses` are the
+    /// locks of a finished transaction, which would have blocked the writers anyway.
+    fn measure_writer_delays(&self, released_uses: &[RowUse]) {
+        let Some(lease) = &mut *self.reservations.lease.borrow_mut() else { return };
+        let (locks, owner) = (self.session.get_locks(), &self.session.lock_owner);
+        let interval = lease.measurement_time.elapsed();
+        lease.measurement_time += interval;
+        for (row, delay) in &mut lease.writer_delays {
+            let was_locked = (released_uses.iter())
+                .any(|used| !used.is_increment && (used.table_id, used.row_id) == *row);
+            if !was_locked && locks.is_reservation_costly(owner, create_target(*row)) {
+                *delay += interval;
+            }
+        }
+    }
+
+    /// Cancels the reservations, and starts the cooldowns of their rows.
+    fn end_lease(&self, released_uses: &[RowUse]) {
+        let session = &*self.session;
+        self.measure_writer_delays(released_uses);
+        session.get_locks().cancel_reservations(&session.lock_owner);
+        let Some(lease) = self.reservations.lease.take() else { return };
+        lease.timer.abort();
+        if let Some(predictor) = &mut *session.database.contention.predictor.borrow_mut() {
+            for &(row, delay) in lease.writer_delays.iter().filter(|entry| !entry.1.is_zero()) {
+                predictor.record_writer_delay(row, delay);
+            }
+        }
     }
 
     /// Follows the end of the transaction, and passes its outcome to the predictor.
@@ -235,8 +329,8 @@ impl TransactionContext {
         if !reservations.has_block_statement.get() {
             return;
         }
-        reservations.replace_lease_timer(None);
-        session.get_locks().cancel_reservations(&session.lock_owner);
+        let uses = rows.take_row_uses();
+        self.end_lease(&uses);
         session.retry_hints.take();
         let has_failed = rows.has_lost_conflict();
         let failed_row =
@@ -246,12 +340,15 @@ impl TransactionContext {
             contention.record_failure();
         }
         let Some(predictor) = &mut *contention.predictor.borrow_mut() else { return };
-        let trace =
-            Trace { statements: reservations.statements.take(), uses: rows.take_row_uses() };
+        let trace = Trace { statements: reservations.statements.take(), uses };
         match failed_row {
             Some(row) => _ = session.retry_hints.replace(trace.record_failure(predictor, row)),
             None if has_failed => {}
-            None => trace.record_success(predictor),
+            None if reservations.is_committed.get() => trace.record_success(predictor),
+            None => trace.record_misprediction(predictor),
+        }
+        if has_failed && reservations.is_lease_expired.get() {
+            trace.record_misprediction(predictor);
         }
     }
 }
@@ -285,21 +382,31 @@ impl Trace {
             let is_used = |row| self.list_needed_rows(statement).any(|used| used == row);
             predictor.record_success(&statement.features, is_used, statement.measure_duration());
             if let Some(row) = statement.session_row {
-                // The rows that a transaction only reads are not recorded.
-                let may_be_read = statement.read_table_ids.contains(&row.0)
-                    && self.list_needed_rows(statement).all(|used| used.0 != row.0);
-                predictor
-                    .record_session_retry(statement.features.shape, is_used(row) || may_be_read);
+                predictor.record_session_retry(statement.features.shape, is_used(row));
             }
         }
     }
 
+    fn record_misprediction(&self, predictor: &mut ConflictPredictor) {
+        for statement in &self.statements {
+            predictor.record_misprediction(&statement.features);
+        }
+    }
+
     /// A reservation of `row` would have helped before each read of its table, and before the last
-    /// statement that could advance the snapshot.
+    /// statement that could advance the snapshot, unless the longest lease would have expired since.
+    /// A row that the transaction has only read is never reserved, because readers block nobody.
     fn record_failure(&self, predictor: &mut ConflictPredictor, row: RowKey) -> Vec<RetryHint> {
         let mut hints = Vec::new();
+        if !self.uses.iter().any(|used| (used.table_id, used.row_id) == row) {
+            return hints;
+        }
         for (index, statement) in self.statements.iter().enumerate() {
             if index + 1 < self.statements.len() && !statement.read_table_ids.contains(&row.0) {
+                continue;
+            }
+            if statement.start_time.elapsed() > MAX_LEASE {
+                predictor.record_misprediction(&statement.features);
                 continue;
             }
             if let Some(session_row) = statement.session_row {

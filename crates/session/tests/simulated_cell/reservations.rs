@@ -129,30 +129,91 @@ fn a_payment_to_a_busy_account_takes_few_attempts() {
     }
 }
 
+/// Increments account 1 on four connections, until the result is dropped. Returns their count.
+async fn start_increments(cell: &SimulatedCell) -> Rc<Cell<u64>> {
+    let count = Rc::new(Cell::new(0));
+    for _ in 0..4 {
+        let (mut client, count) = (Client::connect(cell, 1).await, Rc::downgrade(&count));
+        spawn_local(async move {
+            while count.upgrade().inspect(|count| count.update(|count| count + 1)).is_some() {
+                client.query(&INCREMENT.replace(":first", "1")).await;
+            }
+        });
+    }
+    count
+}
+
 #[test]
 fn a_stream_of_increments_starves_no_payment() {
     run_scenario(async |cell| {
         Client::connect(&cell, 0).await.query(SETUP).await;
-        let is_running = Rc::new(Cell::new(true));
-        for _ in 0..4 {
-            let (mut client, is_running) = (Client::connect(&cell, 1).await, is_running.clone());
-            spawn_local(async move {
-                while is_running.get() {
-                    client.query(&INCREMENT.replace(":first", "1")).await;
-                }
-            });
-        }
+        let _increments = start_increments(&cell).await;
         let mut client = Client::connect(&cell, 0).await;
-        for statements in [&[INSERT, CREDIT], &[INSERT_TOKEN, READ]].repeat(3) {
-            let form = Form { statements, think_millis: 20, changes_token: true, ..ONE_ROW };
+        for _ in 0..6 {
+            let form = Form { think_millis: 20, changes_token: true, ..ONE_ROW };
             let payment = run_payment(&cell, &mut client, form);
             let count = tokio::time::timeout(std::time::Duration::from_secs(5), payment).await;
             assert!(count.is_ok_and(|count| count <= MAX_ATTEMPT_COUNT), "{form:?}");
         }
-        is_running.set(false);
     });
 }
 
+/// Repeats a block with a pause between `statements`, beside increments. Returns the percentage of
+/// their rate that remains, and the number of commits, both in the last 6 of 12 attempts.
+async fn measure_slow_client(
+    cell: &SimulatedCell,
+    statements: [&str; 2],
+    pause_millis: u64,
+) -> (u64, u64) {
+    let mut client = Client::connect(cell, 0).await;
+    client.query(SETUP).await;
+    let increment_count = start_increments(cell).await;
+    sleep_millis(200).await;
+    let (base_count, mut start_time, mut commit_count) = (increment_count.get(), Instant::now(), 0);
+    for index in 0..12 {
+        if index == 6 {
+            increment_count.set(0);
+            (start_time, commit_count) = (Instant::now(), 0);
+        }
+        client.query(&format!("BEGIN; {}", statements[0])).await;
+        sleep_millis(pause_millis).await;
+        let answers = client.query(statements[1]).await + &client.query("COMMIT").await;
+        commit_count += u64::from(!answers.contains("ERROR"));
+    }
+    let expected_count = base_count * start_time.elapsed().as_millis() as u64 / 200;
+    (increment_count.get() * 100 / expected_count, commit_count)
+}
+
+#[test]
+fn a_slow_payment_leaves_most_of_the_time_to_increments() {
+    run_scenario(async |cell| {
+        let (percentage, commit_count) =
+            measure_slow_client(&cell, [INSERT_FIRST, LOCK_FIRST], 200).await;
+        assert!(percentage >= 50 && commit_count == 6, "{percentage}%, {commit_count} commits");
+    });
+}
+
+#[test]
+fn a_payment_that_outlasts_every_lease_reserves_nothing() {
+    run_scenario(async |cell| {
+        let (percentage, _) = measure_slow_client(&cell, [INSERT_FIRST, LOCK_FIRST], 1100).await;
+        assert!(percentage >= 85, "{percentage}% of the increments remain");
+    });
+}
+
+#[test]
+fn a_row_that_is_only_read_is_not_reserved() {
+    for statements in [[READ_FIRST, INSERT_FIRST], [INSERT_FIRST, READ_FIRST]] {
+        run_scenario(async |cell| {
+            let (percentage, _) = measure_slow_client(&cell, statements, 100).await;
+            assert!(percentage >= 85, "{percentage}% of the increments remain: {statements:?}");
+        });
+    }
+}
+
+const INSERT_FIRST: &str = "INSERT INTO payments VALUES (DEFAULT, 1, 1, 1) RETURNING id";
+const READ_FIRST: &str = "SELECT balance FROM accounts WHERE id = 1";
+const LOCK_FIRST: &str = "SELECT balance FROM accounts WHERE id = 1 FOR UPDATE";
 const BEGIN_PAYMENT: &str = "BEGIN; INSERT INTO payments VALUES (DEFAULT, 1, 1, 1) RETURNING id";
 const CREDIT_FIRST: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING id";
 const CREDIT_SECOND: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 2 RETURNING id";
@@ -287,6 +348,93 @@ fn payments_that_only_increment_stop_reserving() {
         for _ in 0..4 {
             run_payment(cell, &mut payer, Form { statements: &[INSERT, INCREMENT], ..ONE_ROW })
                 .await;
+        }
+        holder.query(&format!("BEGIN; {CREDIT_FIRST}")).await;
+        assert!(time_query(&mut payer, BEGIN_PAYMENT).await < 50);
+    });
+}
+
+#[test]
+fn readers_and_payments_to_other_accounts_do_not_wait() {
+    run_scenario(async |cell| {
+        let (mut holder, mut client) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 0).await);
+        holder.query(SETUP).await;
+        check_payments(&cell, Form { statements: &[READ, INSERT, CREDIT], ..ONE_ROW }).await;
+        holder.query(&format!("BEGIN; {CREDIT_FIRST}")).await;
+        for text in [
+            READ_FIRST,
+            "SELECT balance FROM accounts WHERE id = 7",
+            "INSERT INTO payments VALUES (DEFAULT, 1, 7, 7) RETURNING id",
+        ] {
+            let wait_millis = time_query(&mut client, &format!("BEGIN; {text}; COMMIT")).await;
+            assert!(wait_millis < 50, "{text}: wait_millis={wait_millis}");
+        }
+    });
+}
+
+#[test]
+fn a_role_reserves_no_row_that_only_other_roles_have_locked() {
+    run_trained_scenario(async |_, [mut clerk, mut writer, _]| {
+        let setup = "CREATE ROLE clerk; GRANT ALL ON payments TO clerk;
+            GRANT ALL ON SEQUENCE payments_id_seq TO clerk; SET ROLE clerk";
+        time_query(&mut clerk, setup).await;
+        time_query(&mut clerk, BEGIN_PAYMENT).await;
+        assert!(time_query(&mut writer, CREDIT_FIRST).await < 50);
+    });
+}
+
+#[test]
+fn further_statements_do_not_extend_a_lease() {
+    run_scenario(async |cell| {
+        let (mut batch, mut writer) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 0).await);
+        batch.query(SETUP).await;
+        check_payments(&cell, Form { statements: &[INSERT_TOKEN, CREDIT], ..ONE_ROW }).await;
+        batch.query("BEGIN").await;
+        // An explicit id does not freeze the snapshot, so each statement could reserve the row.
+        let create_insert = |id| format!("INSERT INTO payments (id) VALUES ({id}) RETURNING id");
+        batch.query(&create_insert(1000)).await;
+        writer.submit(Messages::new().query(CREDIT_FIRST));
+        for id in 1001..1010 {
+            sleep_millis(30).await;
+            assert!(id > 1001 || writer.count_unread_replies() == 0, "the row must be reserved");
+            batch.query(&create_insert(id)).await;
+        }
+        assert_eq!(writer.count_unread_replies(), 1, "the lease must have expired");
+        assert!(writer.receive().await.ends_with("UPDATE 1; idle"));
+        assert!(time_query(&mut writer, CREDIT_FIRST).await < 50);
+    });
+}
+
+#[test]
+fn a_nonblocking_lock_waits_for_no_reservation() {
+    for wait_policy in ["NOWAIT", "SKIP LOCKED"] {
+        run_scenario(async |cell| {
+            let (mut worker, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 0).await);
+            worker.query(SETUP).await;
+            let claim =
+                format!("BEGIN; SELECT now() FROM accounts WHERE id = 2 FOR UPDATE {wait_policy}");
+            for _ in 0..7 {
+                worker.query(&claim).await;
+                other.query(CREDIT_FIRST).await;
+                let answer = worker.query(LOCK_FIRST).await;
+                assert!(answer.contains("ERROR 40001"), "{answer}");
+                worker.query("ROLLBACK").await;
+            }
+            other.query(&format!("BEGIN; {CREDIT_FIRST}")).await;
+            assert!(time_query(&mut worker, &claim).await < 50, "{wait_policy}");
+        });
+    }
+}
+
+#[test]
+fn payments_that_roll_back_stop_reserving() {
+    run_trained_scenario(async |_, [mut holder, mut payer, _]| {
+        for _ in 0..4 {
+            time_query(&mut payer, &format!("{BEGIN_PAYMENT}; {LOCK_FIRST}")).await;
+            payer.query("ROLLBACK").await;
         }
         holder.query(&format!("BEGIN; {CREDIT_FIRST}")).await;
         assert!(time_query(&mut payer, BEGIN_PAYMENT).await < 50);

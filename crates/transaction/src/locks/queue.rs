@@ -75,6 +75,10 @@ impl LockQueue {
             || self.waiters.iter().any(|waiter| waiter.owner.is_reservation(waiter.lock))
     }
 
+    pub fn count_queued_reservations(&self) -> usize {
+        self.waiters.iter().filter(|waiter| waiter.owner.is_reservation(waiter.lock)).count()
+    }
+
     /// Moves the reservations before the request of `owner` behind it, except the first `kept_count`.
     pub fn overtake_reservations(&mut self, owner: &Rc<LockOwner>, mode: Mode, kept_count: usize) {
         let Some(index) = self.find_waiter(owner, mode) else { return };

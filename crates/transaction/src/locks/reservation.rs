@@ -102,10 +102,22 @@ impl LockTable {
     }
 
     /// Returns whether `owner` has a lock on `target` other than `FOR KEY SHARE`.
-    fn excludes_writers(&self, owner: &Rc<LockOwner>, target: LockTarget) -> bool {
+    pub fn excludes_writers(&self, owner: &Rc<LockOwner>, target: LockTarget) -> bool {
         let queues = self.queues.borrow();
         let held_modes = queues.get(&target).map(|queue| queue.get_held_modes(owner));
         held_modes.is_some_and(|modes| modes.conflicts_with(Mode::RESERVATION))
+    }
+
+    /// Returns whether only its reservation lets `owner` block `target`, and more ordinary requests than
+    /// reservations wait for that. It then delays more transactions than it protects from a failure.
+    pub fn is_reservation_costly(&self, owner: &Rc<LockOwner>, target: LockTarget) -> bool {
+        let queues = self.queues.borrow();
+        let Some(queue) = queues.get(&target) else { return false };
+        let held_modes = queue.get_held_modes(owner);
+        owner.is_reservation(create_reservation(target))
+            && held_modes.contains(Mode::RESERVATION)
+            && !held_modes.without(Mode::RESERVATION).conflicts_with(Mode::Row(LockMode::Increment))
+            && queue.count_waiters() > 2 * queue.count_queued_reservations()
     }
 
     fn wait_for_reservation(

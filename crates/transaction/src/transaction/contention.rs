@@ -59,10 +59,11 @@ impl Transaction {
         }
     }
 
+    /// Omits `FOR SHARE` and `FOR KEY SHARE`, whose holders a reservation would serialize.
     pub(super) fn record_row_use(&self, lock: Lock, is_increment: bool) {
         if let Some(row_uses) = &mut *self.contention.row_uses.borrow_mut()
             && let LockTarget::Row(table_id, row_id) = lock.target
-            && lock.mode != Mode::Row(LockMode::KeyShare)
+            && !matches!(lock.mode, Mode::Row(LockMode::KeyShare | LockMode::Share))
             && row_uses.len() < MAX_RECORDED_ROW_COUNT
         {
             row_uses.push(RowUse { table_id, row_id, is_increment });
