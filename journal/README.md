@@ -54,12 +54,16 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [full-disk](full-disk.md) | Reserves and admission on a full disk | |
 | [bulk-load](bulk-load.md) | Log growth during a load | |
 | [placement](placement.md) | Placement by bytes and load | |
+| [disk-time](disk-time.md) | Reads per page and merges on a saturated disk | |
+| [bulk-insert-prefetch](bulk-insert-prefetch.md) | Fetches of bulk inserts in batches | |
 
 ### Transactions
 
 | Entry | Subject | Gone |
 |---|---|---|
 | [row-transactions](row-transactions.md) | Write sets and validated reads | |
+| [row-reservations](row-reservations.md) | Bounding the retries for a busy row | |
+| [increment-tags](increment-tags.md) | When the tag of an increment may leave | |
 | [one-state-per-statement](one-state-per-statement.md) | Which rows, catalog and privileges a statement sees | |
 | [drafts-and-commits](drafts-and-commits.md) | Private pages, commits and sequences | |
 | [single-ordering-rule](single-ordering-rule.md) | One rule for sequence values and times | Partly replay |
@@ -127,6 +131,11 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [batching](batching.md) | The first batching | Replaced by [one policy](batching-policy.md) |
 | [overload](overload.md) | Admission by delay | |
 | [ownership-by-load](ownership-by-load.md) | Shedding groups, and choosing successors | |
+| [placement-by-demand](placement-by-demand.md) | Placement by demand and by the nodes' speed | |
+| [admission-batches](admission-batches.md) | Transactions per turn, against the neighbours' latency | |
+| [link-thread](link-thread.md) | Sockets on a second thread | |
+| [packets](packets.md) | Packets per request, and fewer slow rounds | |
+| [owner-thread](owner-thread.md) | The CPU time of a busy owner | |
 | [tenant-isolation](tenant-isolation.md) | One abusive tenant | |
 | [shared-limits](shared-limits.md) | Pools that databases share | Partly SQLite |
 | [cell-isolation](cell-isolation.md) | One cell's fault and another's p99 | |
@@ -189,6 +198,13 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: replication and failover
 
+- **Forks and outdated maps**:
+  [stale-owner-recreates-deleted-database](bug-stale-owner-recreates-deleted-database.md),
+  [lost-copy-is-activated](bug-lost-copy-is-activated.md),
+  [lossy-zone-cuts-off-gateway](bug-lossy-zone-cuts-off-gateway.md),
+  [forked-replica-sends-pages](bug-forked-replica-sends-pages.md),
+  [fork-precedes-truncation](bug-fork-precedes-truncation.md),
+  [current-disks-count-as-rolled-back](bug-current-disks-count-as-rolled-back.md)
 - **Rollbacks and appends**:
   [accept-state-excludes-last-pages](bug-accept-state-excludes-last-pages.md),
   [accept-state-forks-log](bug-accept-state-forks-log.md),
@@ -257,6 +273,10 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: backup and restore
 
+- **Moves and suspension**:
+  [restores-fail-beside-moves](bug-restores-fail-beside-moves.md),
+  [copies-omit-known-differences](bug-copies-omit-known-differences.md),
+  [clone-escapes-suspension](bug-clone-escapes-suspension.md)
 - **Lost log and inexact restores**:
   [read-outage-discards-archived-log](bug-read-outage-discards-archived-log.md),
   [restore-by-time-lacks-commits](bug-restore-by-time-lacks-commits.md),
@@ -304,6 +324,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: sessions and clients
 
+- **Closed clients**:
+  [last-request-is-dropped](bug-last-request-is-dropped.md)
 - **The change feed**:
   [feed-omits-relation-after-ddl](bug-feed-omits-relation-after-ddl.md),
   [feed-position-is-ahead-of-snapshot](bug-feed-position-is-ahead-of-snapshot.md),
@@ -376,6 +398,10 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: transactions
 
+- **Retries and DDL**:
+  [view-replacement-deadlocks](bug-view-replacement-deadlocks.md),
+  [unrelated-ddl-fails-commit](bug-unrelated-ddl-fails-commit.md),
+  [retries-collapse-busy-row](bug-retries-collapse-busy-row.md)
 - **Snapshots, increments and sequences**:
   [check-function-misses-own-increment](bug-check-function-misses-own-increment.md),
   [copy-mixes-snapshot-and-catalog](bug-copy-mixes-snapshot-and-catalog.md),
@@ -446,6 +472,10 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: SQL
 
+- **Upgrades and notices**:
+  [upgrade-changes-rows-and-comparisons](bug-upgrade-changes-rows-and-comparisons.md),
+  [procedure-commit-stops-timer](bug-procedure-commit-stops-timer.md),
+  [notices-are-dropped-silently](bug-notices-are-dropped-silently.md)
 - **DDL and partitions**:
   [case-mapping-hides-partition-rows](bug-case-mapping-hides-partition-rows.md),
   [ddl-changes-table-of-running-statement](bug-ddl-changes-table-of-running-statement.md),
@@ -547,6 +577,12 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: load and isolation
 
+- **Saturation**:
+  [slow-node-keeps-busy-tenant](bug-slow-node-keeps-busy-tenant.md),
+  [queued-fetches-evict-served-pages](bug-queued-fetches-evict-served-pages.md),
+  [proxy-keeps-slow-gateway](bug-proxy-keeps-slow-gateway.md),
+  [overload-refuses-operator](bug-overload-refuses-operator.md),
+  [busy-tenants-share-owner](bug-busy-tenants-share-owner.md)
 - **Depth and size**:
   [read-filters-copy-their-arguments](bug-read-filters-copy-their-arguments.md),
   [values-exceed-depth-and-size](bug-values-exceed-depth-and-size.md)
@@ -568,6 +604,9 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: operations
 
+- **Plans and upgrades**:
+  [plan-ignores-busiest-database](bug-plan-ignores-busiest-database.md),
+  [formats-cross-cells](bug-formats-cross-cells.md)
 - **Cutovers, copies and migrations**:
   [copies-spread-role-settings](bug-copies-spread-role-settings.md),
   [copy-misresolves-stored-role](bug-copy-misresolves-stored-role.md),
