@@ -325,6 +325,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: sessions and clients
 
 - **Closed clients**:
+  [abandoned-request-commits-late](bug-abandoned-request-commits-late.md),
   [last-request-is-dropped](bug-last-request-is-dropped.md)
 - **The change feed**:
   [feed-omits-relation-after-ddl](bug-feed-omits-relation-after-ddl.md),
@@ -399,6 +400,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: transactions
 
 - **Retries and DDL**:
+  [reservations-delay-other-transactions](bug-reservations-delay-other-transactions.md),
+  [new-column-rebinds-name](bug-new-column-rebinds-name.md),
   [view-replacement-deadlocks](bug-view-replacement-deadlocks.md),
   [unrelated-ddl-fails-commit](bug-unrelated-ddl-fails-commit.md),
   [retries-collapse-busy-row](bug-retries-collapse-busy-row.md)
@@ -473,6 +476,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: SQL
 
 - **Upgrades and notices**:
+  [upgrade-changes-json-path](bug-upgrade-changes-json-path.md),
   [upgrade-changes-rows-and-comparisons](bug-upgrade-changes-rows-and-comparisons.md),
   [procedure-commit-stops-timer](bug-procedure-commit-stops-timer.md),
   [notices-are-dropped-silently](bug-notices-are-dropped-silently.md)
@@ -578,6 +582,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: load and isolation
 
 - **Saturation**:
+  [optional-move-ends-role-session](bug-optional-move-ends-role-session.md),
+  [delayed-refusal-exceeds-timeout](bug-delayed-refusal-exceeds-timeout.md),
   [slow-node-keeps-busy-tenant](bug-slow-node-keeps-busy-tenant.md),
   [queued-fetches-evict-served-pages](bug-queued-fetches-evict-served-pages.md),
   [proxy-keeps-slow-gateway](bug-proxy-keeps-slow-gateway.md),
