@@ -19,15 +19,18 @@ const SERVER_OBSTACLES: &str = "SELECT obstacle FROM (VALUES
     (current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) < 2,
         'the source needs two free replication slots')
     ) AS checks (is_present, obstacle) WHERE is_present";
-/// Prints `t` or `f`. Hosted servers give this right to roles that are no superusers, so it is tried.
+/// Prints `t` or `f`. Hosted servers give this right to roles that are no superusers, so it is tried
+/// for those.
 const PROBE_EVENT_TRIGGERS: &str = "BEGIN;
     DO $$ BEGIN
+        IF current_setting('is_superuser')::bool THEN RETURN; END IF;
         CREATE SCHEMA celldb_probe;
         CREATE FUNCTION celldb_probe.ignore_event() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
         CREATE EVENT TRIGGER celldb_probe ON table_rewrite EXECUTE FUNCTION celldb_probe.ignore_event();
     EXCEPTION WHEN insufficient_privilege OR read_only_sql_transaction THEN NULL;
     END $$;
-    SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'celldb_probe');
+    SELECT current_setting('is_superuser')::bool
+        OR EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'celldb_probe');
     ROLLBACK";
 const LIST_SEQUENCES: &str = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S'
     AND relpersistence <> 't' ORDER BY 1";
