@@ -9,8 +9,8 @@ use celldb_transport::LinkThread;
 
 /// The thread starts when the event loop's mean busy share reaches the first value, and stops below
 /// the second.
-const START_BUSY_SHARE: f32 = 0.8;
-const STOP_BUSY_SHARE: f32 = 0.55;
+const START_BUSY_SHARE: f32 = 0.9;
+const STOP_BUSY_SHARE: f32 = 0.7;
 /// The weight of a new sample in that mean. A single burst does not start the thread.
 const SAMPLE_WEIGHT: f32 = 0.25;
 
@@ -77,13 +77,13 @@ mod tests {
             policy.poll_period.map(|period| period.as_micros())
         };
         assert_eq!(add_samples(100, 1.0, 300), None, "few closed-loop clients");
-        assert_eq!(add_samples(100, 0.7, 30_000), None, "the event loop has time");
+        assert_eq!(add_samples(100, 0.85, 30_000), None, "the event loop has time");
         assert_eq!(add_samples(1, 1.0, 30_000), None, "a burst");
         assert_eq!(add_samples(1, 1.0, 30_000), Some(500));
-        assert_eq!(add_samples(100, 0.6, 2000), Some(250), "the thread has lowered the load");
+        assert_eq!(add_samples(100, 0.75, 2000), Some(250), "the thread has lowered the load");
         assert_eq!(add_samples(2, 0.4, 2000), None);
         assert_eq!(add_samples(100, 1.0, 3200), Some(400));
-        assert_eq!(add_samples(2, 1.0, 300), Some(400));
+        assert_eq!(add_samples(1, 1.0, 300), Some(400));
         assert_eq!(add_samples(1, 1.0, 300), None);
     }
 }
