@@ -4,7 +4,7 @@ use crate::capacity::USABLE_SHARE;
 
 /// What a cold request of the payment workload costs the event loop of an owner that serves one busy
 /// database, whose batches are large. docs/capacity.md gives the method.
-const OWNER_CPU_MICROSECONDS: f64 = 135.0;
+const OWNER_CPU_MICROSECONDS: f64 = 150.0;
 /// The planned rate of one database, in requests per second, up to which its owner has room for the
 /// backlog of a takeover. The data counts as cold, because a successor's cache is empty.
 pub const MAX_DATABASE_RATE: f64 = USABLE_SHARE * 1e6 / OWNER_CPU_MICROSECONDS;
