@@ -680,6 +680,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: tests and documents
 
+- **The checker**:
+  [checker-expects-old-failover-message](bug-checker-expects-old-failover-message.md)
 - **Faulty tests**:
   [check-test-damages-unneeded-object](bug-check-test-damages-unneeded-object.md),
   [overload-test-ends-link](bug-overload-test-ends-link.md),

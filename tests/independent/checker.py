@@ -26,7 +26,7 @@ TCP_USER_TIMEOUT_SECONDS = 5
 # The codes of docs/clients.md, and the 23505 of the step `insert`.
 EXPECTED_SQLSTATES = (None, "40001", "40P01", "53000", "57P03", "08007", "23505")
 CONFLICT_MESSAGE = "could not serialize"
-REPEATED_FAILOVER_MESSAGE = "Several compute"
+REPEATED_FAILOVER_MESSAGE = "may have made a compute node fail"
 
 
 def get_final_elements(history: History) -> Counter[tuple[int, str]]:
