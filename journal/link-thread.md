@@ -60,6 +60,10 @@ Closed-loop `pgbench` on one cached database, in three alternating runs of 3 s, 
 | `orders`, 32 | 648-676 | 618-672 | No |
 | `orders`, 64 | 538-641 | 572-587 | Yes |
 
+## On separate machines
+
+[One cell](time-breakdown.md#one-cell-in-turn-with-84ff84c6) showed a tenth less time on the loop and no more requests served, because its tenants waited for latency and not for the CPU. The thresholds were raised to 90% and 70% for that reason.
+
 ## Open
 
 - The rate of one cold database on an idle machine has not been measured with the thread, nor has the latency of a saturated tenant's neighbors.

@@ -10,6 +10,71 @@ One 32-core machine does not hold a full cold cell at its peak, and its nodes sh
 4. Where does a saturated owner's time go when its packets cross a real network, and do the changes to its thread, to admission and to placement keep the busiest tenant's payments under 30 s? Loopback charges receiving to the sender, and its nodes all have one speed. One cell answers that, with `84ff84c6` in turn on the same machines.
 5. Does the promise then hold in all of ten cells, where some machine is always slow, also with the loss of one more log node?
 
+## Nine cells, at `2774d768`
+
+No more than 500 machines could be had, so this is nine tenths of the region: 36,000 databases with cold data, 360,000 requests/s, TLS, 432 servers and 54 client machines of the kind [below](#one-cell-at-2969102d). Each cell's S3 server had a further machine. The table is from the load and the first of three runs, a `zone-outage --proxy`. No answer was wrong, and every audit passed. **The promise of 30 s was broken in two of the three runs.**
+
+| | Load of 162 million payments | Steady sale, 15 s | Failover, and 30 s without the zone | Return, 15 s |
+|---|---|---|---|---|
+| **Time** | 196 s; no database had to be repeated | p50 of a look-up 26 ms, for 704 µs of CPU per request | Takeovers 0.34 s; longest payment 36 s | Seven cells healthy at 13 s, two not |
+| **Limit**, counted as below | 4 s | 6.5 ms, and 85 µs | 0.16 s | 0.3 s |
+| What finishes | A client machine's databases | | A compute node's takeovers | A returned node gets a group |
+| Half, 90%, last | 63, 151, 196 s; of databases 22, 33, 196 s | | 0.21, 0.29, 0.34 s | 5.8, 6.5, 7.2 s |
+| Longest payment of a client machine: half, 90%, last | | 0.6, 1.6, 12 s | 2.0, 11, 36 s | 1.3, 16, 42 s |
+| Requests/s | | 357,886 | 352,453 | 359,760 |
+| Pipelined p50, p99 | | 36 ms, 1.9 s | 54 ms, 7.6 s | 51 ms, 32 s |
+| Look-up p50, p99 | | 26 ms, 1.9 s | 38 ms, 7.6 s | 36 ms, 32 s |
+| Computing | 8% | 13% | 17% | 14% |
+| Sending, in the nodes and outside them | 2% and 14% | 5% and 31% | 5% and 32% | 4% and 31% |
+| Other threads' kernel time, and I/O wait | 2% and 1% | 2% and 2% | 3% and 2% | 3% and 2% |
+| Withheld by the hypervisor | 5% | 7% | 5% | 6% |
+| Idle | 69% | 40% | 35% | 40% |
+| Event loops busy, median: log, compute, gateway | 27, 25, 6% | 44, 71, 53% | 58, 83, 68% | 57, 74, 54% |
+| Waiting for | One connection per database | Packets: an owner holds a round trip for 9 of the 26 ms | A free connection of the client's pool; an owner holds a round trip for 13 ms | The same, and page threads that catch up: 15 ms per fetch at the 90th percentile of the nodes |
+| Why the last were last | More work: the largest databases | A slower machine: a client's, with 2.7 of its 4 cores withheld | That machine. Next, a cell with one saturated gateway | Those backlogs |
+
+The load's shares are those until 90% of the client machines had finished.
+
+| Run | Before, s | Zone dark, s | Plus a log node, s | Afterwards, s | Cells over 30 s | Failed |
+|---|---|---|---|---|---|---|
+| `zone-outage --proxy` | 0.7-12 | 1.5-36 | | 1.1-42 | 1 | 10,693, all of one client machine |
+| The same again | 0.4-10 | 1.9-19 | | 1.1-25 | 0 | 0 |
+| `zone-loss --proxy`, without a power loss | 0.5-17 | 2.6-22 | 9.2-22 | 14-30.4 | 1 | 0 |
+
+### What stands in the way
+
+The wrong guess was that owners lack CPU time. With a zone dark, the busiest ran for 0.6-0.8 of the time. The busiest tenant has 300 connections for 4,500 requests/s, so it falls behind whenever its mean latency exceeds 66 ms, and the medians alone give 54 ms. Any slow machine on its path uses up the rest.
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| A URL lists one gateway per zone, so the proxy has two left in an outage | In both outages, cell 9 had a gateway with 1.6-1.8 cores withheld. The proxies left it, and its partner saturated at 20,000-21,000 round trips/s beside two at 7,000. Five of six client machines fell 14-26 s behind. Without a slow one, the surviving gateways still serve 7,000 to 16,000 | A proxy that learns all gateways of its cell |
+| A starved client machine | It had 2.0-2.7 cores withheld, and stalled for 18-42 s. In the two outages, the cell's five others stalled for at most 5 s | Nothing in the servers. Fewer packets per request on the client's host |
+| A lost log node after a lost zone | The cells served 87% of the rate in those 15 s, and the backlog peaked after the zone's return | Not profiled. Writes pause for about 1.4 s on one machine, and the repair then copies pages beside the fetches |
+| Slow page replicas and slow quorum members | Fetches took 10-22 ms on log nodes with 0.7-1.5 cores withheld, against a median of 1.7 ms. With a zone dark, a commit needs all four remaining replicas | A [choice of replica](disk-time.md) that suits one disk and many |
+| Handoffs in a cell near its capacity | 17-112 per cell in the 30 s without the zone, besides the 22 takeovers. Pages fetched per request rose from 1.08 to 1.30-1.37; with `84ff84c6` they rose to 1.19 | Shedding only to a node with much more room. Not tried |
+
+### One cell, in turn with `84ff84c6`
+
+`zone-outage --proxy` on the same 54 machines, in this order. The new build is `8acc951e`.
+
+| Build | Longest payment: before, zone dark, afterwards, s | Look-up p50: before, zone dark, ms | CPU withheld per request with the zone dark, µs |
+|---|---|---|---|
+| New | 4.2, 12, 14 | 34, 47 | 476 |
+| `84ff84c6` | 3.0, 12, 14 | 22, 33 | 317 |
+| `84ff84c6` | 22, 23, 33 | 20, 37 | 336 |
+| New | 4.1, 7.1, 6.0 | 29, 45 | 383 |
+
+One more run of each gave no result, because client machines were not ready in time, and the audit of the second row was cut short by the next run. Two runs each do not show a shorter stall. **The new build's median is higher,** in runs that also had more CPU withheld; the cause was not found. On two earlier sets of machines, `84ff84c6` stalled for 7 s and `e57a98b9` for 18 s. There the S3 server shared a client's machine and starved it, so it got its own.
+
+Two steady runs switched settings every 4 s, with five or six periods for each:
+
+| Switch | Result | Decision |
+|---|---|---|
+| [Fewer slow rounds](packets.md) | 9.7 instead of 10.2 packets per request. Look-up p50 24 against 25 ms | Kept |
+| [The link thread](link-thread.md), from a busy share of 80% | The busiest loop took 94 instead of 104 µs per round trip, but served 6,900 instead of 7,500 of them a second. Look-up p50 25 against 24 ms. These differences are within the noise between periods | It now starts at 90%, and stops at 70%. That setting was not timed by itself |
+| `SCHED_IDLE` for merges and the archiver | A fetch took 1.4 instead of 1.8 ms, and the median of look-ups did not change | Not built |
+| That, and time slices of 0.3 ms for the other threads | No further gain | Not built |
+
 ## Ten cells, at `e758810d`
 
 This is the full size: 40,000 databases with cold data, 400,000 requests/s, TLS and an S3 archive, on 480 servers and 60 client machines of the kind [below](#one-cell-at-2969102d). The compute nodes of this commit had a sender thread, which was removed afterwards. The figures are from one load and one run of `zone-outage --proxy`, whose rate rose over the first 10 s of the warm-up. No answer was wrong. 322 requests of one tenant failed, and payments took over 30 s in three cells.
