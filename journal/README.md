@@ -611,6 +611,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: operations
 
 - **Plans and upgrades**:
+  [event-trigger-probe-waits](bug-event-trigger-probe-waits.md),
   [plan-ignores-busiest-database](bug-plan-ignores-busiest-database.md),
   [formats-cross-cells](bug-formats-cross-cells.md)
 - **Cutovers, copies and migrations**:
