@@ -24,7 +24,7 @@ from check_timeouts import (
     freeze_zone,
     parse_arguments_in_namespace,
 )
-from check_tls import create_foreign_certificate
+from check_tls import create_foreign_certificate, replace_hosts
 from run import (
     TIMEOUT_SECONDS,
     Cell,
@@ -100,6 +100,14 @@ def find_error_state(connection: Connection, sql: str) -> str | None:
     return None
 
 
+def can_connect(url: str) -> bool:
+    try:
+        psycopg.connect(url).close()
+    except psycopg.OperationalError:
+        return False
+    return True
+
+
 def fail_gateways(cell: Cell) -> Iterator[str]:
     """A session is on some gateway, so each loop makes it resume at least once."""
     zones = list_zones(cell)
@@ -145,6 +153,19 @@ def check_session_state(cell: Cell) -> None:
         check_equal(
             writer.execute("SELECT id FROM items").fetchall(), [(1,)], "nothing else commits"
         )
+
+
+def check_discovery(cell: Cell) -> None:
+    zone, url = list_zones(cell)[0], create_database(cell, "discovery")
+    gateways = [node for node in cell.list_nodes() if node["role"] == "gateway"]
+    address = next(
+        node["address"] for node in gateways if (node["cell"], node["zone"]) == ("cell1", zone)
+    )
+    with start_proxy(cell, replace_hosts(url, address), "--zone", zone) as url:
+        (connection,) = connect_through_zone(cell, zone, url)
+        with freeze_gateways(cell, zone):
+            state = find_error_state(connection, "SELECT 1")
+            check_equal(state, None, "a session resumes through a gateway that the URL lacks")
 
 
 def check_credentials(cell: Cell) -> None:
@@ -215,6 +236,10 @@ def check_certificates(cell: Cell, url: str) -> None:
             except psycopg.OperationalError as exception:
                 error = str(exception)
         check_equal(message in error, True, f"the proxy reports {message}")
+    changed_url = re.sub("sslrootcert=[^&]*", f"sslrootcert={foreign_root}", url)
+    with start_proxy(cell, changed_url) as proxy_url:
+        foreign_root.write_bytes((cell.directory / "tls" / "ca.crt").read_bytes())
+        wait_until(lambda: can_connect(proxy_url), "login after a change of sslrootcert")
     for arguments, message in (
         ([url, "--listen=0.0.0.0:6000"], "needs --allow-plaintext"),
         (["postgresql://db.invalid/shop"], "needs sslmode=verify-full"),
@@ -230,7 +255,7 @@ def check_region(cell: Cell, jdbc_jar: Path) -> None:
     with start_proxy(cell, f"{url}&application_name=psql") as proxy_url:
         check_psql(cell, proxy_url)
     check_certificates(cell, url)
-    for check in (check_session_state, check_credentials, check_restore):
+    for check in (check_session_state, check_discovery, check_credentials, check_restore):
         check(cell)
         wait_until_healthy(cell)
     with start_proxy(cell, create_database(cell, "drivers")) as url:

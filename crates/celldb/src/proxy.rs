@@ -47,7 +47,7 @@ pub async fn run(arguments: ProxyArgs) -> anyhow::Result<()> {
     );
     start_logging(log_format);
     let listener = bind_listener(&listen)?;
-    let proxy = Proxy::start(&url, zone).await?;
+    let proxy = Proxy::start(&url, zone, allow_plaintext).await?;
     flush_log();
     writeln!(stdout(), "{}", url.format_local_url(&listen))?;
     proxy.serve(listener, threads).await

@@ -81,7 +81,12 @@ async fn run_session(
         Opening::Resumption(ticket) => {
             return Box::pin(resume_session(gateway, stream, ticket)).await;
         }
-        Opening::Heartbeats => return Box::pin(send_heartbeats(gateway, stream)).await,
+        Opening::Heartbeats => return Box::pin(send_heartbeats(gateway, stream, None)).await,
+        Opening::Discovery => return Ok(gateway.proxies.encode_gateway_list()?),
+        Opening::DiscoveryAndHeartbeats => {
+            let gateway_list = gateway.proxies.encode_gateway_list()?;
+            return Box::pin(send_heartbeats(gateway, stream, Some(gateway_list))).await;
+        }
     };
     let mut output = std::mem::take(&mut client.output);
     let connection = Connection { gateway, registration: gateway.register_client(client)? };

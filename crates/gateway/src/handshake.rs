@@ -26,6 +26,8 @@ pub enum Opening {
     Login(AuthenticatedClient),
     Resumption(Box<Ticket>),
     Heartbeats,
+    Discovery,
+    DiscoveryAndHeartbeats,
 }
 
 pub struct AuthenticatedClient {
@@ -177,6 +179,8 @@ pub async fn open_connection(
             }) => match purpose {
                 ProxyPurpose::Login => is_proxied = true,
                 ProxyPurpose::Heartbeats => return Ok(Opening::Heartbeats),
+                ProxyPurpose::Discovery => return Ok(Opening::Discovery),
+                ProxyPurpose::DiscoveryAndHeartbeats => return Ok(Opening::DiscoveryAndHeartbeats),
                 ProxyPurpose::Resumption => {
                     return Ok(Opening::Resumption(receive_ticket(gateway, stream).await?.into()));
                 }

@@ -49,10 +49,13 @@ use crate::forwarding::{Forwarder, serve_forwarded_stream};
 use crate::gateway::Gateway;
 use crate::listener::ClientPort;
 use crate::multiplexer::MultiplexerOptions;
-use crate::proxied::{MAX_HEARTBEAT_CONNECTION_COUNT, ProxyService, TicketAuthority};
+use crate::proxied::{
+    MAX_DISCOVERY_CONNECTION_COUNT, MAX_HEARTBEAT_CONNECTION_COUNT, ProxyService, TicketAuthority,
+};
 
 /// Sockets beyond `max_client_connections`, so that a full gateway can still say that it is full.
-const SPARE_SOCKET_COUNT: usize = 1024 + MAX_HEARTBEAT_CONNECTION_COUNT;
+const SPARE_SOCKET_COUNT: usize =
+    1024 + MAX_HEARTBEAT_CONNECTION_COUNT + MAX_DISCOVERY_CONNECTION_COUNT;
 /// For event loops, files and the node port, besides the connections to each node of the cell.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const DESCRIPTORS_PER_NODE: usize = 4;
@@ -91,7 +94,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let login_thread = LoginThread::start()?;
     let ticket_network = network.clone();
     let tickets = TicketAuthority::new(&cell.secret, move || ticket_network.get_cell_incarnation());
-    let proxies = ProxyService::new(tickets, node.zone.clone());
+    let proxies = ProxyService::new(tickets, node.zone.clone(), cell);
     let gateway = Rc::new(Gateway::new(
         options,
         &cell.settings,

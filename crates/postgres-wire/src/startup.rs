@@ -42,6 +42,20 @@ pub enum ProxyPurpose {
     Login = 0,
     Resumption = 1,
     Heartbeats = 2,
+    /// The gateway sends the list of its cell's gateways, and closes the connection.
+    Discovery = 3,
+    /// The list, and then heartbeats, for a proxy whose URL does not have this gateway.
+    DiscoveryAndHeartbeats = 4,
+}
+
+impl ProxyPurpose {
+    const ALL: [Self; 5] = [
+        Self::Login,
+        Self::Resumption,
+        Self::Heartbeats,
+        Self::Discovery,
+        Self::DiscoveryAndHeartbeats,
+    ];
 }
 
 impl ProxyRequest {
@@ -52,7 +66,7 @@ impl ProxyRequest {
 
     fn read(reader: &mut Reader<'_>) -> SqlResult<Self> {
         let (version, code) = (reader.read_u16()?, reader.read_u16()?);
-        let purpose = [ProxyPurpose::Login, ProxyPurpose::Resumption, ProxyPurpose::Heartbeats]
+        let purpose = ProxyPurpose::ALL
             .into_iter()
             .find(|purpose| *purpose as u16 == code)
             .ok_or_else(|| sql_error!(PROTOCOL_VIOLATION, "invalid proxy request {code}"))?;

@@ -2,7 +2,7 @@
 //!
 //! Frames have the layout of PostgreSQL messages. A gateway may also send plain backend messages,
 //! which are for the client. Proxies are upgraded apart from cells, so any change to an encoding here
-//! needs a new [`PROXY_PROTOCOL_VERSION`].
+//! needs a new [`PROXY_PROTOCOL_VERSION`], except for a message that is sent only on request.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode_into;
 use crate::session::{AttachmentId, Phase, Progress, TransactionState};
-use crate::{BootId, Lsn};
+use crate::{BootId, CellIncarnation, Lsn};
 
 pub const PROXY_PROTOCOL_VERSION: u16 = 1;
 /// The interval of [`ToProxy::Heartbeat`].
@@ -58,6 +58,16 @@ pub enum ToProxy {
     Challenge(Challenge),
     /// Keeps the position of an idle session recent.
     Position(LogPosition),
+    /// The first frame of a connection whose purpose includes discovery.
+    Gateways(GatewayList),
+}
+
+/// The gateways of a cell, according to the configuration of one of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayList {
+    pub incarnation: CellIncarnation,
+    /// Each `client_address`, as `host:port`.
+    pub addresses: Vec<String>,
 }
 
 /// Names one attachment of a session in the whole region.

@@ -1,9 +1,9 @@
 //! The gateways of the cell: their state, the choice between them, and connections to them.
 
 use std::io;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use celldb_config::Address;
@@ -13,9 +13,11 @@ use celldb_router::gateways::{connect_to_gateway, request_tls};
 use celldb_transport::configure_client_socket;
 use socket2::SockRef;
 use tokio::sync::watch;
+use tokio_rustls::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_rustls::{TlsConnector, TlsStream};
 
+use crate::authority::Authority;
+use crate::gateway_table::GatewayTable;
 use crate::peer::Peer;
 use crate::slowness::{LatencySamples, Speed};
 
@@ -26,15 +28,27 @@ const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(5);
 const MOVE_DIVISOR: usize = 8;
 const MIN_MOVE_COUNT: usize = 8;
 const MAX_MOVE_COUNT: usize = 32;
+/// Latencies below this count as equal, so that the distance to a zone does not skew the load.
+const MIN_LATENCY_MICROS: u32 = 5000;
+/// Each comparison contributes the inverse of this to a gateway's smoothed latency.
+const LATENCY_SMOOTHING_DIVISOR: u32 = 8;
+/// The busiest sessions move first, so a gateway with few sessions must not get a whole burst. Its
+/// recent assignments are limited to this multiple of those of any equal gateway, plus the slack.
+const MAX_BURST_FACTOR: u64 = 2;
+const BURST_SLACK_COUNT: usize = 2;
 
 pub struct GatewayPool {
-    pub gateways: Vec<Gateway>,
+    pub gateways: GatewayTable,
     pub zone: Option<String>,
-    tls: Option<TlsConnector>,
+    tls: Option<Arc<Authority>>,
 }
 
 pub struct Gateway {
     pub address: Address,
+    /// Whether the address is from a gateway's list instead of the URL.
+    pub is_discovered: bool,
+    /// The heartbeat connections on which it has shown that it belongs to the URL's cell.
+    pub verified_connection_count: AtomicUsize,
     /// Whether the gateway is silent while another one is not. Its sessions leave it.
     pub is_dark: watch::Sender<bool>,
     /// As of its last heartbeat. It is false without one.
@@ -48,6 +62,9 @@ pub struct Gateway {
     /// The number of sessions that may still leave it before the next comparison.
     move_permit_count: AtomicUsize,
     session_count: AtomicUsize,
+    /// It is halved at each comparison.
+    recent_assignment_count: AtomicUsize,
+    smoothed_latency_micros: AtomicU32,
 }
 
 /// Counts a session toward the load of a gateway.
@@ -57,28 +74,19 @@ pub struct Assignment<'a> {
 }
 
 impl GatewayPool {
-    pub fn new(addresses: &[Address], tls: Option<TlsConnector>, zone: Option<String>) -> Self {
-        let create_gateway = |address: &Address| Gateway {
-            address: address.clone(),
-            is_dark: watch::Sender::new(false),
-            is_healthy: AtomicBool::new(false),
-            is_in_own_zone: AtomicBool::new(false),
-            has_traffic: AtomicBool::new(false),
-            latency_samples: Mutex::default(),
-            is_slow: AtomicBool::new(false),
-            move_permit_count: AtomicUsize::new(0),
-            session_count: AtomicUsize::new(0),
-        };
+    pub fn new(addresses: &[Address], tls: Option<Arc<Authority>>, zone: Option<String>) -> Self {
+        let create_gateway = |address: &Address| Gateway::new(address.clone(), false);
         let mut gateways: Vec<_> = addresses.iter().map(create_gateway).collect();
         // Many proxies with one session each must not all choose the same gateway.
         gateways.rotate_left(rand::random_range(0..addresses.len()));
-        Self { gateways, zone, tls }
+        Self { gateways: GatewayTable::new(gateways), zone, tls }
     }
 
     /// Chooses the least loaded of the best gateways whose indexes are not in `failed_indexes`.
     pub fn assign_gateway(&self, failed_indexes: &[usize]) -> Option<Assignment<'_>> {
         let (index, gateway) = self.find_best_gateway(failed_indexes)?;
         gateway.session_count.fetch_add(1, Relaxed);
+        gateway.recent_assignment_count.fetch_add(1, Relaxed);
         Some(Assignment { gateway, index })
     }
 
@@ -92,11 +100,21 @@ impl GatewayPool {
     }
 
     fn find_best_gateway(&self, failed_indexes: &[usize]) -> Option<(usize, &Gateway)> {
-        (self.gateways.iter().enumerate())
-            .filter(|(index, gateway)| {
-                !failed_indexes.contains(index) && !*gateway.is_dark.borrow()
+        let candidates = (self.gateways.iter().enumerate())
+            .filter(|(index, gateway)| !failed_indexes.contains(index) && gateway.is_usable());
+        let compute_burst_cost = |gateway: &Gateway, slack_count| {
+            gateway.compute_cost(gateway.recent_assignment_count.load(Relaxed) + slack_count)
+        };
+        let (_, min_burst_cost) = (candidates.clone())
+            .map(|(_, gateway)| {
+                (gateway.get_rank(), compute_burst_cost(gateway, BURST_SLACK_COUNT))
             })
-            .min_by_key(|(_, gateway)| (gateway.get_rank(), gateway.session_count.load(Relaxed)))
+            .min()?;
+        candidates.min_by_key(|(_, gateway)| {
+            let has_burst = compute_burst_cost(gateway, 1) > MAX_BURST_FACTOR * min_burst_cost;
+            let session_count = gateway.session_count.load(Relaxed);
+            (gateway.get_rank(), has_burst, gateway.compute_cost(session_count + 1))
+        })
     }
 
     /// Returns a connection whose output starts with the request for `purpose`.
@@ -110,7 +128,7 @@ impl GatewayPool {
                 let host = gateway.address.host.clone();
                 let name = ServerName::try_from(host).map_err(io::Error::other)?;
                 request_tls(&mut socket).await?;
-                Box::new(TlsStream::from(tls.connect(name, socket).await?))
+                Box::new(TlsStream::from(tls.get_connector().connect(name, socket).await?))
             }
         });
         peer.output = ProxyRequest { version: PROXY_PROTOCOL_VERSION, purpose }.encode();
@@ -119,6 +137,50 @@ impl GatewayPool {
 }
 
 impl Gateway {
+    pub fn new(address: Address, is_discovered: bool) -> Self {
+        Self {
+            address,
+            is_discovered,
+            verified_connection_count: AtomicUsize::new(0),
+            is_dark: watch::Sender::new(false),
+            is_healthy: AtomicBool::new(false),
+            is_in_own_zone: AtomicBool::new(false),
+            has_traffic: AtomicBool::new(false),
+            latency_samples: Mutex::default(),
+            is_slow: AtomicBool::new(false),
+            move_permit_count: AtomicUsize::new(0),
+            session_count: AtomicUsize::new(0),
+            recent_assignment_count: AtomicUsize::new(0),
+            smoothed_latency_micros: AtomicU32::new(0),
+        }
+    }
+
+    /// No session waits for a discovered address that may be unreachable, or sends it a credential.
+    fn is_usable(&self) -> bool {
+        (!self.is_discovered || self.verified_connection_count.load(Relaxed) > 0)
+            && !*self.is_dark.borrow()
+    }
+
+    /// Equal costs give each gateway sessions in inverse proportion to its latency.
+    fn compute_cost(&self, session_count: usize) -> u64 {
+        let latency = self.smoothed_latency_micros.load(Relaxed).max(MIN_LATENCY_MICROS);
+        session_count as u64 * u64::from(latency)
+    }
+
+    /// Ends an interval between two comparisons, in which the echoes took `mean_latency`.
+    pub fn finish_interval(&self, mean_latency: Option<Duration>) {
+        self.recent_assignment_count.update(Relaxed, Relaxed, |count| count / 2);
+        if let Some(latency) = mean_latency {
+            let previous = self.smoothed_latency_micros.load(Relaxed);
+            // The bound keeps one pause or retransmission from outweighing the other intervals.
+            let max_micros = previous.max(MIN_LATENCY_MICROS).saturating_mul(4);
+            let micros = latency.as_micros().min(max_micros.into()) as u32;
+            let smoothed = previous - previous / LATENCY_SMOOTHING_DIVISOR
+                + micros / LATENCY_SMOOTHING_DIVISOR;
+            self.smoothed_latency_micros.store(smoothed, Relaxed);
+        }
+    }
+
     /// Lower is better.
     fn get_rank(&self) -> (bool, bool, bool) {
         let is_slow = self.is_slow.load(Relaxed);
@@ -203,6 +265,27 @@ mod tests {
         assert_eq!(assign_sessions(&pool), [0, 0, 6]);
         assert_eq!(pool.assign_gateway(&[2]).map(|assignment| assignment.index), Some(1));
         assert!(pool.assign_gateway(&[1, 2]).is_none());
+    }
+
+    #[test]
+    fn sessions_are_spread_in_proportion_to_speed() {
+        for (millis, expected_counts) in [([1, 3, 4], [2, 2, 2]), ([10, 40, 40], [4, 1, 1])] {
+            let pool = create_pool();
+            for (gateway, millis) in pool.gateways.iter().zip(millis) {
+                (0..100).for_each(|_| gateway.finish_interval(Some(Duration::from_millis(millis))));
+            }
+            assert_eq!(assign_sessions(&pool), expected_counts, "{millis:?}");
+        }
+    }
+
+    #[test]
+    fn empty_gateway_gets_only_part_of_a_burst() {
+        let pool = create_pool();
+        let _assignments = Vec::from_iter((0..1000).flat_map(|_| pool.assign_gateway(&[0])));
+        (0..10)
+            .for_each(|_| pool.gateways.iter().for_each(|gateway| gateway.finish_interval(None)));
+        let burst = Vec::from_iter((0..100).flat_map(|_| pool.assign_gateway(&[])));
+        assert_eq!(burst.iter().filter(|assignment| assignment.index == 0).count(), 52);
     }
 
     #[test]

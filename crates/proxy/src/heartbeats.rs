@@ -1,6 +1,7 @@
 //! Finds the gateways that have gone silent, and measures the latency of the others. See `journal/proxy.md`.
 
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,14 +10,15 @@ use bytes::Bytes;
 use celldb_postgres_wire::startup::ProxyPurpose;
 use celldb_protocol::encoding::decode;
 use celldb_protocol::proxy::{
-    CONTROL_TAG, ECHO_FRAME, FRAME_HEADER_BYTES, MIN_ECHO_INTERVAL, PROXY_HEARTBEAT_INTERVAL,
-    ToProxy,
+    CONTROL_TAG, ECHO_FRAME, FRAME_HEADER_BYTES, GatewayList, MIN_ECHO_INTERVAL,
+    PROXY_HEARTBEAT_INTERVAL, ToProxy,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Proxy;
+use crate::discovery::Discovery;
 use crate::gateways::{Gateway, GatewayPool};
 use crate::peer::Peer;
 use crate::slowness::{COMPARISON_INTERVAL, SlownessDetector};
@@ -31,67 +33,181 @@ const WITNESS_TICK_COUNT: u32 = 10;
 /// A new connection finds a gateway that has returned sooner than TCP's retransmissions do.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// The delay for a discovered gateway doubles up to this, because it may never be reachable.
+const MAX_DISCOVERED_RECONNECT_DELAY: Duration = Duration::from_secs(10);
 /// A gateway may queue new connections for this long.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The start waits this much longer for discovered gateways, so that the first sessions spread too.
+const DISCOVERY_START_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Nothing is sent on it. The start of the proxy waits until all clones are dropped.
+type StartSignal = Option<mpsc::Sender<()>>;
+
+/// What the tasks of the main thread share.
+struct Monitor {
+    proxy: Arc<Proxy>,
+    discovery: Discovery,
+}
 
 /// Returns once each gateway has answered or failed, or after [`FIRST_ANSWER_TIMEOUT`].
-pub async fn start_monitoring(proxy: &Arc<Proxy>) {
-    let (sender, mut receiver) = mpsc::channel(1);
-    for index in 0..proxy.gateways.gateways.len() {
-        for _ in 0..CONNECTIONS_PER_GATEWAY {
-            spawn_local(follow_gateway(Arc::clone(proxy), index, sender.clone()));
-        }
+pub async fn start_monitoring(proxy: &Arc<Proxy>, discovery: Discovery) {
+    let monitor = Rc::new(Monitor { proxy: Arc::clone(proxy), discovery });
+    let (url_signal, mut url_receiver) = mpsc::channel(1);
+    let (discovery_signal, mut discovery_receiver) = mpsc::channel(1);
+    for index in 0..proxy.gateways.gateways.iter().count() {
+        monitor.follow_gateway(index, &Some(url_signal.clone()), Some(discovery_signal.clone()));
     }
-    drop(sender);
-    timeout(FIRST_ANSWER_TIMEOUT, receiver.recv()).await.ok();
+    drop((url_signal, discovery_signal));
+    let deadline = Instant::now() + FIRST_ANSWER_TIMEOUT;
+    timeout_at(deadline, url_receiver.recv()).await.ok();
+    let deadline = deadline.min(Instant::now() + DISCOVERY_START_TIMEOUT);
+    timeout_at(deadline, discovery_receiver.recv()).await.ok();
     let proxy = Arc::clone(proxy);
     spawn_local(async move {
         tokio::join!(detect_silence(&proxy.gateways), detect_slowness(&proxy.gateways))
     });
 }
 
-/// Drops `start_signal` after the first heartbeat or error.
-async fn follow_gateway(proxy: Arc<Proxy>, index: usize, start_signal: mpsc::Sender<()>) {
-    let (pool, mut start_signal) = (&proxy.gateways, Some(start_signal));
-    let (gateway, mut is_failing) = (&pool.gateways[index], false);
-    loop {
-        let record_success = || (start_signal, is_failing) = (None, false);
-        let Err(error) = receive_heartbeats(pool, gateway, record_success).await;
-        gateway.is_healthy.store(false, Relaxed);
-        if !std::mem::replace(&mut is_failing, true) {
-            tracing::warn!(gateway = %gateway.address, "cannot receive heartbeats: {error}");
+impl Monitor {
+    fn follow_gateway(
+        self: &Rc<Self>,
+        index: usize,
+        start_signal: &StartSignal,
+        discovery_signal: StartSignal,
+    ) {
+        let list_requests = Rc::new(Notify::new());
+        for _ in 0..CONNECTIONS_PER_GATEWAY {
+            let (monitor, list_requests) = (Rc::clone(self), Rc::clone(&list_requests));
+            spawn_local(monitor.maintain_connection(index, list_requests, start_signal.clone()));
         }
-        start_signal = None;
-        sleep(RECONNECT_DELAY).await;
+        if !self.proxy.gateways.gateways[index].is_discovered {
+            spawn_local(Rc::clone(self).fetch_lists(index, list_requests, discovery_signal));
+        }
+    }
+
+    /// Asks a gateway of the URL for its list after each of `requests`. The list changes only when the
+    /// gateway restarts, which ends its heartbeat connections.
+    async fn fetch_lists(
+        self: Rc<Self>,
+        index: usize,
+        requests: Rc<Notify>,
+        mut start_signal: StartSignal,
+    ) {
+        let pool = &self.proxy.gateways;
+        let gateway = &pool.gateways[index];
+        loop {
+            requests.notified().await;
+            let fetch = async {
+                pool.connect(gateway, ProxyPurpose::Discovery).await?.receive_frame().await
+            };
+            match timeout(CONNECT_TIMEOUT, fetch).await {
+                // A gateway of an earlier release refuses, and is not asked again until it restarts.
+                Ok(Ok(frame)) => {
+                    if let Ok(ToProxy::Gateways(list)) = decode_frame(&frame) {
+                        self.adopt_list(gateway, &list, &start_signal);
+                    }
+                }
+                _ if gateway.is_healthy.load(Relaxed) => requests.notify_one(),
+                _ => {}
+            }
+            start_signal = None;
+            sleep(RECONNECT_TIMEOUT).await;
+        }
+    }
+
+    fn adopt_list(
+        self: &Rc<Self>,
+        source: &Gateway,
+        list: &GatewayList,
+        start_signal: &StartSignal,
+    ) {
+        for address in self.discovery.adopt_list(source, list) {
+            if let Some(index) = self.proxy.gateways.gateways.add_discovered_gateway(address) {
+                self.follow_gateway(index, start_signal, None);
+            }
+        }
+    }
+
+    /// Drops `start_signal` after the first heartbeat or error.
+    async fn maintain_connection(
+        self: Rc<Self>,
+        index: usize,
+        list_requests: Rc<Notify>,
+        mut start_signal: StartSignal,
+    ) {
+        let gateway = &self.proxy.gateways.gateways[index];
+        let (mut is_failing, mut delay) = (false, RECONNECT_DELAY);
+        loop {
+            let mut has_requested_list = false;
+            let record_success = |is_healthy: bool| {
+                (start_signal, is_failing, delay) = (None, false, RECONNECT_DELAY);
+                // A gateway that is starting has no list yet.
+                if is_healthy && !std::mem::replace(&mut has_requested_list, true) {
+                    list_requests.notify_one();
+                }
+            };
+            let Err(error) = self.receive_heartbeats(gateway, record_success).await;
+            gateway.is_healthy.store(false, Relaxed);
+            if !std::mem::replace(&mut is_failing, true) {
+                tracing::warn!(gateway = %gateway.address, "cannot receive heartbeats: {error}");
+            }
+            start_signal = None;
+            sleep(delay).await;
+            if gateway.is_discovered {
+                delay = (delay * 2).min(MAX_DISCOVERED_RECONNECT_DELAY);
+                self.discovery.wait_until_listed(&gateway.address).await;
+            }
+        }
+    }
+
+    async fn receive_heartbeats(
+        self: &Rc<Self>,
+        gateway: &Gateway,
+        mut record_success: impl FnMut(bool),
+    ) -> io::Result<std::convert::Infallible> {
+        let pool = &self.proxy.gateways;
+        let connection = async {
+            let purpose = match gateway.is_discovered {
+                true => ProxyPurpose::DiscoveryAndHeartbeats,
+                false => ProxyPurpose::Heartbeats,
+            };
+            let (mut peer, mut membership) = (pool.connect(gateway, purpose).await?, None);
+            if gateway.is_discovered {
+                let ToProxy::Gateways(list) = decode_frame(&peer.receive_frame().await?)? else {
+                    return Err(io::Error::other("expected the list of gateways"));
+                };
+                membership = Some(self.discovery.verify_membership(gateway, &list)?);
+                self.adopt_list(gateway, &list, &None);
+            }
+            io::Result::Ok((peer.receive_frame().await?, peer, membership))
+        };
+        let (mut frame, mut peer, membership) = timeout(CONNECT_TIMEOUT, connection).await??;
+        let mut meter = LatencyMeter::new(gateway);
+        loop {
+            let ToProxy::Heartbeat { zone, is_healthy } = decode_frame(&frame)? else {
+                return Err(io::Error::other("expected a heartbeat"));
+            };
+            if let Some(membership) = &membership {
+                self.discovery.check_incarnation(membership.incarnation)?;
+            }
+            gateway.is_healthy.store(is_healthy, Relaxed);
+            gateway.is_in_own_zone.store(pool.zone == Some(zone), Relaxed);
+            gateway.record_traffic();
+            record_success(is_healthy);
+            frame = timeout(RECONNECT_TIMEOUT, meter.receive_heartbeat(&mut peer)).await??;
+        }
     }
 }
 
-async fn receive_heartbeats(
-    pool: &GatewayPool,
-    gateway: &Gateway,
-    mut record_success: impl FnMut(),
-) -> io::Result<std::convert::Infallible> {
-    let connection = async {
-        let mut peer = pool.connect(gateway, ProxyPurpose::Heartbeats).await?;
-        let frame = peer.receive_frame().await?;
-        io::Result::Ok((peer, frame))
-    };
-    let (mut peer, mut frame) = timeout(CONNECT_TIMEOUT, connection).await??;
-    let mut meter = LatencyMeter::new(gateway);
-    loop {
-        let body = &frame[FRAME_HEADER_BYTES..];
-        let (CONTROL_TAG, Ok(ToProxy::Heartbeat { zone, is_healthy })) = (frame[0], decode(body))
-        else {
-            let message = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"M"));
-            return Err(io::Error::other(String::from_utf8_lossy(message.unwrap_or(b"bad frame"))));
-        };
-        gateway.is_healthy.store(is_healthy, Relaxed);
-        gateway.is_in_own_zone.store(pool.zone == Some(zone), Relaxed);
-        gateway.record_traffic();
-        record_success();
-        frame = timeout(RECONNECT_TIMEOUT, meter.receive_heartbeat(&mut peer)).await??;
+/// If `frame` is an ErrorResponse, the error has its message.
+fn decode_frame(frame: &[u8]) -> io::Result<ToProxy> {
+    let body = &frame[FRAME_HEADER_BYTES..];
+    if let (CONTROL_TAG, Ok(message)) = (frame[0], decode(body)) {
+        return Ok(message);
     }
+    let message = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"M"));
+    Err(io::Error::other(String::from_utf8_lossy(message.unwrap_or(b"bad frame"))))
 }
 
 /// Times echoes on a heartbeat connection. They wait for the gateway's event loop and for the
@@ -145,12 +261,14 @@ impl<'a> LatencyMeter<'a> {
 }
 
 async fn detect_slowness(GatewayPool { gateways, .. }: &GatewayPool) {
-    let mut detector = SlownessDetector::new(gateways.len());
+    let mut detector = SlownessDetector::new(gateways.iter().count());
     loop {
         sleep(COMPARISON_INTERVAL).await;
         let take_latency = |gateway: &Gateway| {
             let latency = gateway.latency_samples.lock().unwrap().take_mean();
-            latency.filter(|_| gateway.is_healthy.load(Relaxed))
+            let latency = latency.filter(|_| gateway.is_healthy.load(Relaxed));
+            gateway.finish_interval(latency);
+            latency
         };
         let speeds = detector.compare_latencies(&Vec::from_iter(gateways.iter().map(take_latency)));
         gateways.iter().zip(speeds).for_each(|(gateway, speed)| gateway.set_speed(speed));
@@ -158,7 +276,7 @@ async fn detect_slowness(GatewayPool { gateways, .. }: &GatewayPool) {
 }
 
 async fn detect_silence(GatewayPool { gateways, .. }: &GatewayPool) {
-    let mut detector = SilenceDetector::new(gateways.len());
+    let mut detector = SilenceDetector::new(gateways.iter().count());
     let mut interval = tokio::time::interval(TICK_INTERVAL);
     // A pause of this process counts as one tick, and so is not mistaken for a gateway's silence.
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -193,7 +311,11 @@ impl SilenceDetector {
     fn handle_tick(&mut self, traffic: impl Iterator<Item = bool>) {
         let has_witness = self.common_silence < WITNESS_TICK_COUNT;
         self.common_silence = self.common_silence.saturating_add(1);
-        for (silence, has_traffic) in self.silences.iter_mut().zip(traffic) {
+        for (index, has_traffic) in traffic.enumerate() {
+            if index == self.silences.len() {
+                self.silences.push(0);
+            }
+            let silence = &mut self.silences[index];
             *silence = silence.saturating_add(has_witness.into());
             if has_traffic {
                 (*silence, self.common_silence) = (0, 0);

@@ -4,7 +4,12 @@
 //! [`SessionCopy`]. The main thread accepts clients and listens to the gateways' heartbeats, and worker
 //! threads relay. The proxy knows no password, and asks only gateways. See `docs/proxy.md`.
 
+mod authority;
 mod cancellation;
+mod discovery;
+#[cfg(test)]
+mod discovery_tests;
+mod gateway_table;
 mod gateways;
 mod heartbeats;
 mod login;
@@ -24,12 +29,13 @@ use std::time::Duration;
 use anyhow::Context;
 use celldb_event_loop::{Phase, adapt_to_load, spawn_event_loop, stop_spinning};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
-use celldb_transport::load_gateway_client_tls;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
+use crate::authority::Authority;
 use crate::cancellation::CancellationTable;
+use crate::discovery::Discovery;
 use crate::gateways::GatewayPool;
 pub use crate::session_copy::{GatewayEvent, SessionCopy};
 pub use crate::url::CellUrl;
@@ -45,15 +51,22 @@ pub struct Proxy {
 impl Proxy {
     /// Starts to monitor the gateways of `url` on the current `LocalSet`, and returns once they have
     /// had the time to answer. New sessions prefer the gateways of `zone`.
-    pub async fn start(url: &CellUrl, zone: Option<String>) -> anyhow::Result<Arc<Self>> {
+    ///
+    /// Without TLS, a discovered gateway beyond loopback is used only if `allows_plaintext`.
+    pub async fn start(
+        url: &CellUrl,
+        zone: Option<String>,
+        allows_plaintext: bool,
+    ) -> anyhow::Result<Arc<Self>> {
         let load_tls = |path: &std::path::PathBuf| {
-            load_gateway_client_tls(path)
+            Authority::load(path)
                 .with_context(|| format!("cannot use sslrootcert {}", path.display()))
         };
         let tls = url.root_certificate.as_ref().map(load_tls).transpose()?;
-        let gateways = GatewayPool::new(&url.addresses, tls.map(|tls| Arc::new(tls).into()), zone);
+        let discovery = Discovery::new(tls.is_some() || allows_plaintext);
+        let gateways = GatewayPool::new(&url.addresses, tls, zone);
         let proxy = Arc::new(Self { gateways, cancellations: CancellationTable::default() });
-        heartbeats::start_monitoring(&proxy).await;
+        heartbeats::start_monitoring(&proxy, discovery).await;
         Ok(proxy)
     }
 

@@ -117,7 +117,7 @@ async fn run_query(client: &mut Peer, text: &str) -> usize {
 }
 
 /// Runs `test` with a clock that stands still, so that no timeout can end a move.
-fn run_with_stopped_clock(test: impl Future<Output = ()>) {
+pub fn run_with_stopped_clock(test: impl Future<Output = ()>) {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {

@@ -144,7 +144,7 @@ impl SessionCopy {
                     return Ok(GatewayEvent::Idle);
                 }
             }
-            ToProxy::Heartbeat { .. } => {}
+            ToProxy::Heartbeat { .. } | ToProxy::Gateways(_) => {}
         }
         Ok(GatewayEvent::None)
     }

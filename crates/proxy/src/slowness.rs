@@ -66,6 +66,7 @@ impl SlownessDetector {
     /// third of the gateways is always a destination, and sessions stop leaving once their
     /// destinations are half as slow.
     pub fn compare_latencies(&mut self, latencies: &[Option<Duration>]) -> Vec<Speed> {
+        self.histories.resize(latencies.len(), GatewayHistory::default());
         let mut sorted_latencies = Vec::from_iter(latencies.iter().flatten());
         sorted_latencies.sort();
         let reference = sorted_latencies.get(sorted_latencies.len().saturating_sub(1) / 3);

@@ -6,9 +6,10 @@ mod resumption;
 mod ticket;
 
 use bytes::Bytes;
+use celldb_config::CellConfig;
 use celldb_protocol::encoding::decode;
 use celldb_protocol::proxy::{
-    CONTROL_TAG, DATA_TAG, ECHO_FRAME, FRAME_HEADER_BYTES, MIN_ECHO_INTERVAL,
+    CONTROL_TAG, DATA_TAG, ECHO_FRAME, FRAME_HEADER_BYTES, GatewayList, MIN_ECHO_INTERVAL,
     PROXY_HEARTBEAT_INTERVAL, ToProxy, read_frame_header,
 };
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
@@ -23,6 +24,8 @@ use crate::stream::{ClientStream, ConnectionEnd};
 
 /// A proxy has two. They need no login, so this bounds what strangers can make the gateway send.
 pub const MAX_HEARTBEAT_CONNECTION_COUNT: usize = 1024;
+/// For the proxies that have discovered this gateway. They cannot displace those with it in their URL.
+pub const MAX_DISCOVERY_CONNECTION_COUNT: usize = 256;
 /// Every `FromProxy` is shorter.
 const MAX_CONTROL_FRAME_BYTES: usize = 64;
 
@@ -30,27 +33,50 @@ const MAX_CONTROL_FRAME_BYTES: usize = 64;
 pub struct ProxyService {
     pub tickets: TicketAuthority,
     zone: String,
+    client_addresses: Vec<String>,
     heartbeat_permits: Semaphore,
+    discovery_permits: Semaphore,
 }
 
 impl ProxyService {
-    pub fn new(tickets: TicketAuthority, zone: String) -> Self {
-        Self { tickets, zone, heartbeat_permits: Semaphore::new(MAX_HEARTBEAT_CONNECTION_COUNT) }
+    pub fn new(tickets: TicketAuthority, zone: String, cell: &CellConfig) -> Self {
+        let addresses = cell.nodes.iter().flat_map(|node| &node.client_address);
+        Self {
+            tickets,
+            zone,
+            client_addresses: addresses.map(ToString::to_string).collect(),
+            heartbeat_permits: Semaphore::new(MAX_HEARTBEAT_CONNECTION_COUNT),
+            discovery_permits: Semaphore::new(MAX_DISCOVERY_CONNECTION_COUNT),
+        }
+    }
+
+    pub fn encode_gateway_list(&self) -> SqlResult<Bytes> {
+        let incarnation = self.tickets.require_incarnation()?;
+        let list = GatewayList { incarnation, addresses: self.client_addresses.clone() };
+        Ok(ToProxy::Gateways(list).encode_frame())
     }
 }
 
 /// Runs on the event loop that serves sessions, so that the heartbeats stop with it and an echo
-/// waits as long as a request.
+/// waits as long as a request. `gateway_list` is present if the proxy has discovered this gateway.
 pub async fn send_heartbeats(
     gateway: &Gateway,
     stream: &mut ClientStream,
+    gateway_list: Option<Bytes>,
 ) -> Result<Bytes, ConnectionEnd> {
-    let _permit = gateway.proxies.heartbeat_permits.try_acquire().map_err(|_| {
+    let (permits, max_count) = match gateway_list {
+        None => (&gateway.proxies.heartbeat_permits, MAX_HEARTBEAT_CONNECTION_COUNT),
+        Some(_) => (&gateway.proxies.discovery_permits, MAX_DISCOVERY_CONNECTION_COUNT),
+    };
+    let _permit = permits.try_acquire().map_err(|_| {
         sql_error!(
             TOO_MANY_CONNECTIONS,
-            "the gateway already sends heartbeats on {MAX_HEARTBEAT_CONNECTION_COUNT} connections"
+            "the gateway already sends heartbeats on {max_count} connections"
         )
     })?;
+    if let Some(frame) = gateway_list {
+        stream.write_output(&frame).await?;
+    }
     let mut has_echo = false;
     loop {
         let (zone, is_healthy) = (gateway.proxies.zone.clone(), celldb_transport::is_healthy());

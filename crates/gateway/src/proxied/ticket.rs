@@ -81,7 +81,7 @@ impl TicketAuthority {
             })
     }
 
-    fn require_incarnation(&self) -> SqlResult<CellIncarnation> {
+    pub fn require_incarnation(&self) -> SqlResult<CellIncarnation> {
         (self.get_incarnation)().ok_or_else(|| {
             sql_error!(CANNOT_CONNECT_NOW, "the gateway has reached no log node yet")
         })
