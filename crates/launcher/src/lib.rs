@@ -3,6 +3,7 @@
 mod directory;
 mod process;
 mod region;
+mod startup;
 
 pub use celldb_config::LocalLayout;
 pub use directory::CONFIG_FILE_NAME;

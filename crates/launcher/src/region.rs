@@ -9,21 +9,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::{Address, CellSettings, LocalLayout, PortReservation, RegionConfig};
-use celldb_control::get_status;
-use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::FormatVersion;
 use celldb_protocol::map::Role;
-use celldb_transport::{MAX_VERSION_VARIABLE, Network};
+use celldb_transport::MAX_VERSION_VARIABLE;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
 use crate::directory::RegionDirectory;
 use crate::process::Spawner;
+use crate::startup::StartupProgress;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 /// After this time, a region whose cells all serve counts as started even if a replica still lags.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(15);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_REPORTED_CONDITIONS: usize = 5;
 
 pub struct LaunchOptions {
     /// The `celldb` binary.
@@ -127,19 +127,25 @@ impl LocalRegion {
     /// Waits until every node is up, every group has an owner, and every gateway has the map.
     pub async fn wait_until_serving(&self) -> anyhow::Result<()> {
         let start_time = Instant::now();
-        while !self.check_serving(start_time.elapsed() < CATCH_UP_TIMEOUT).await? {
+        let mut progress = StartupProgress::default();
+        loop {
+            let requires_health = start_time.elapsed() < CATCH_UP_TIMEOUT;
+            let conditions = progress.poll_unmet_conditions(&self.config, requires_health).await?;
+            if conditions.is_empty() {
+                return Ok(());
+            }
             if let Some((name, status)) = self.reap_exited_nodes().first() {
                 let log = fs::read_to_string(self.get_log_path(name)).unwrap_or_default();
                 bail!("{name} ended with {status}: {}", log.lines().last().unwrap_or_default());
             }
             ensure!(
                 start_time.elapsed() < STARTUP_TIMEOUT,
-                "the region does not serve after {STARTUP_TIMEOUT:?}; its logs are in {}",
+                "the region does not serve after {STARTUP_TIMEOUT:?}: it lacks {}; its logs are in {}",
+                conditions[..conditions.len().min(MAX_REPORTED_CONDITIONS)].join(", "),
                 self.directory.path.display()
             );
             tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
     /// Writes `region.toml` and then `nodes.json`.
@@ -239,23 +245,6 @@ impl LocalRegion {
             status.is_none()
         });
         exits
-    }
-
-    async fn check_serving(&self, requires_health: bool) -> anyhow::Result<bool> {
-        let mut status = get_status(&self.config).await?;
-        // No wait ends a stop that needs an operator.
-        status.cells.retain(|cell| !cell.needs_acceptance());
-        let mut groups = status.cells.iter().flat_map(|cell| &cell.groups);
-        let mut is_serving = status.nodes.iter().all(|node| node.is_up)
-            && groups.all(|group| group.owner.is_some())
-            && (status.is_healthy() || !requires_health);
-        for cell in status.cells {
-            let network = Network::connect(&self.config, &cell.name)?;
-            let Some(version) = cell.map_version.filter(|_| is_serving) else { return Ok(false) };
-            is_serving =
-                run_on_event_loop(async move || network.deliver_map(version).await).await?;
-        }
-        Ok(is_serving)
     }
 
     fn signal_node(&self, name: &str, signal: Signal) -> anyhow::Result<()> {

@@ -1,13 +1,15 @@
-//! How a node treats its standard error and its scratch disk.
+//! How nodes start, and how they treat their standard error and their scratch disk.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use celldb_control::get_status;
 use celldb_protocol::map::Role;
 use tokio::process::Child;
+use tokio::time::sleep;
 
 use crate::harness::{TestRegion, build_command, read_value, wait_until, write_value};
 
@@ -75,4 +77,25 @@ async fn compute_node_restores_missing_directory_and_leaves_failed_one() {
     })
     .await;
     assert_eq!(read_value(&url).await, Ok(1));
+}
+
+#[tokio::test]
+async fn region_counts_as_started_although_no_poll_reaches_every_node() {
+    /// Longer than a poll waits for a reply.
+    const PHASE_DURATION: Duration = Duration::from_secs(3);
+    let test = TestRegion::start(1).await;
+    let routers = &test.get_config().routers[..2];
+    routers.iter().for_each(|router| test.region.freeze_node(&router.name).unwrap());
+    let alternate_routers = async {
+        for router in routers.iter().cycle() {
+            sleep(PHASE_DURATION).await;
+            test.region.resume_node(&router.name).unwrap();
+            sleep(PHASE_DURATION).await;
+            test.region.freeze_node(&router.name).unwrap();
+        }
+    };
+    tokio::select! {
+        result = test.region.wait_until_serving() => result.unwrap(),
+        () = alternate_routers => unreachable!("the cycle does not end"),
+    }
 }
