@@ -40,4 +40,4 @@ All eight tests fail without the fix. In one run each of the tester's scripts, t
 | `zipf_two_times` | 1,011-1,422 | 845-1,234 | 1.20 | 1.21 |
 | `zipf_hidden_row` | 2,019-2,871 | 1,314-1,881 | 1.24 | 1.24 |
 
-**Open.** Slow transactions that outnumber a row's ordinary writers cause no cooldown. Each such writer then waits up to 1 s and two leases.
+The cooldown in the first row [was later replaced](bug-slow-payments-outnumber-writers.md).

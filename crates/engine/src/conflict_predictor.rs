@@ -23,8 +23,10 @@ const MAX_FEATURE_ROW_COUNT: usize = 4;
 const MAX_PARAMETER_FEATURE_COUNT: usize = 16;
 pub(crate) const MAX_RETRY_ROW_COUNT: usize = 8;
 const MAX_SESSION_SCORE: i8 = 8;
-/// A row's ordinary writers get this multiple of the time for which a reservation has blocked them.
-const COOLDOWN_FACTOR: u32 = 2;
+/// Reservations block a row's ordinary writers for at most one part in this many of the time.
+const WRITER_DELAY_DIVISOR: u32 = 3;
+/// The share of this much earlier time, if unused, can be used at once.
+const MAX_UNUSED_TIME: Duration = Duration::from_millis(500);
 const MAX_COOLDOWN: Duration = Duration::from_secs(4);
 /// With full generations, the maps take about 2 MiB.
 const MAX_GENERATION_LENGTH: usize = 1792;
@@ -266,8 +268,11 @@ impl ConflictPredictor {
 
     /// Learns that a reservation of `row` has blocked its ordinary writers for `delay`.
     pub fn record_writer_delay(&mut self, row: RowKey, delay: Duration) {
-        let cooldown = (self.get_cooldown(row) + delay * COOLDOWN_FACTOR).min(MAX_COOLDOWN);
-        *self.cooldown_end_times.get_or_insert(compute_hash(row)) = Some(Instant::now() + cooldown);
+        let now = Instant::now();
+        let earliest_time = now.checked_sub(delay + MAX_UNUSED_TIME).unwrap_or(now);
+        let end_time = self.cooldown_end_times.get_or_insert(compute_hash(row));
+        let start_time = end_time.map_or(earliest_time, |time| time.max(earliest_time));
+        *end_time = Some((start_time + delay * WRITER_DELAY_DIVISOR).min(now + MAX_COOLDOWN));
     }
 
     /// Learns whether a session's transaction has used the row on which its previous one had failed.

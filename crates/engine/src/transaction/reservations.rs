@@ -4,7 +4,8 @@
 //! the work per commit grows with the number of clients.
 //!
 //! A transaction reserves only a row that it is likely to lock exclusively and to commit within one
-//! lease. The time for which that blocks the row's ordinary writers is returned to them as a cooldown.
+//! lease. Once reservations have used their share of the time for which the row's ordinary writers may
+//! be blocked, they are suspended for a cooldown.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -32,6 +33,8 @@ const EXPIRY_PERIOD: Duration = Duration::from_secs(10);
 const LEASE_FACTOR: u32 = 4;
 const MIN_LEASE: Duration = Duration::from_millis(100);
 const MAX_LEASE: Duration = Duration::from_secs(1);
+/// Any lock is held for about this long, so only a reservation's further time counts as a writer's delay.
+const ORDINARY_HOLD_TIME: Duration = Duration::from_millis(3);
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WAIT: Duration = Duration::from_secs(10);
 const MAX_TRACED_STATEMENT_COUNT: usize = 32;
@@ -90,6 +93,18 @@ async fn expire_reservations(transaction: Weak<TransactionContext>, lease: Durat
     }
 }
 
+async fn end_cooldown(database: Weak<DatabaseState>, row: RowKey, mut cooldown: Duration) {
+    loop {
+        sleep(cooldown).await;
+        let Some(database) = database.upgrade() else { return };
+        cooldown = (database.contention.predictor.borrow_mut().as_mut())
+            .map_or(Duration::ZERO, |predictor| predictor.get_cooldown(row));
+        if cooldown.is_zero() {
+            return database.transactions.locks.resume_reservations(create_target(row));
+        }
+    }
+}
+
 /// A statement before which the snapshot could advance.
 struct TracedStatement {
     features: StatementFeatures,
@@ -119,10 +134,8 @@ pub(super) struct ReservationState {
 struct Lease {
     deadline: Instant,
     timer: AbortHandle,
-    /// The reserved rows, each with the time for which it has blocked ordinary writers.
-    writer_delays: Vec<(RowKey, Duration)>,
-    /// The end of the period that `writer_delays` covers.
-    measurement_time: Instant,
+    /// The reserved rows, each with the time from which its writers' delay has not been recorded.
+    measurement_times: Vec<(RowKey, Instant)>,
 }
 
 fn create_target((table_id, row_id): RowKey) -> LockTarget {
@@ -241,17 +254,21 @@ impl TransactionContext {
             (reservations.lease.borrow().as_ref())
                 .map(|lease| lease.deadline.saturating_duration_since(start_time)),
         ];
-        let deadline = start_time + timeouts.into_iter().flatten().fold(MAX_WAIT, Duration::min);
-        if !self.wait_for_cooldowns(rows, deadline)? {
-            return Ok(());
-        }
-        let total = deadline.saturating_duration_since(Instant::now());
+        let total = timeouts.into_iter().flatten().fold(MAX_WAIT, Duration::min);
         let timeouts = ReservationTimeouts { total, stall: STALL_TIMEOUT };
         let (locks, owner) = (session.get_locks(), &session.lock_owner);
-        let has_waited = (locks.reserve_rows(owner, &mut targets, timeouts, &*session.interrupt))
+        let mut measurement_times = SmallVec::<[(RowKey, Instant); 2]>::new();
+        let record_grant = |target| {
+            measurement_times.retain(|(row, _)| create_target(*row) != target);
+            let row = rows.iter().find(|&&row| create_target(row) == target);
+            measurement_times.extend(row.map(|&row| (row, Instant::now() + ORDINARY_HOLD_TIME)));
+        };
+        let has_waited = locks
+            .reserve_rows(owner, &mut targets, timeouts, &*session.interrupt, record_grant)
             .inspect_err(|_| locks.cancel_reservations(owner))?;
         if has_waited {
-            self.record_reservation_wait();
+            metrics::counter!("celldb_compute_reservation_waits_total").increment(1);
+            session.database.contention.last_time.set(Some(Instant::now()));
         }
         if reservations.is_lease_expired.get() {
             locks.cancel_reservations(owner);
@@ -260,66 +277,45 @@ impl TransactionContext {
             let lease = lease.get_or_insert_with(|| {
                 let transaction = session.transaction.borrow().clone();
                 let timer = spawn_local(expire_reservations(transaction, lease_duration));
-                let now = Instant::now();
                 Box::new(Lease {
-                    deadline: now + lease_duration,
+                    deadline: Instant::now() + lease_duration,
                     timer: timer.abort_handle(),
-                    writer_delays: Vec::new(),
-                    measurement_time: now,
+                    measurement_times: Vec::new(),
                 })
             });
-            lease.writer_delays.extend(rows.iter().map(|&row| (row, Duration::ZERO)));
+            lease.measurement_times.extend(measurement_times);
         }
         Ok(())
     }
 
-    fn record_reservation_wait(&self) {
-        metrics::counter!("celldb_compute_reservation_waits_total").increment(1);
-        self.session.database.contention.last_time.set(Some(Instant::now()));
-    }
-
-    /// Waits until all `rows` may be reserved. Returns false as soon as that would exceed `deadline`.
-    fn wait_for_cooldowns(&self, rows: &[RowKey], deadline: Instant) -> SqlResult<bool> {
-        let (contention, interrupt) = (&self.session.database.contention, &self.session.interrupt);
-        loop {
-            let cooldown = (contention.predictor.borrow_mut().as_mut())
-                .and_then(|predictor| rows.iter().map(|&row| predictor.get_cooldown(row)).max())
-                .unwrap_or_default();
-            if cooldown.is_zero() || Instant::now() + cooldown >= deadline {
-                return Ok(cooldown.is_zero());
-            }
-            self.record_reservation_wait();
-            interrupt.wait_deliberately(|| interrupt.wait(sleep(cooldown)))?;
-        }
-    }
-
-    /// Adds the time since the last call to each reservation that is costly now. `released_uses` are the
-    /// locks of a finished transaction, which would have blocked the writers anyway.
+    /// Charges the time since the last call to each reservation that is costly now, and starts the
+    /// cooldowns that this causes. `released_uses` are the locks of a finished transaction, which would
+    /// have blocked the writers anyway.
     fn measure_writer_delays(&self, released_uses: &[RowUse]) {
         let Some(lease) = &mut *self.reservations.lease.borrow_mut() else { return };
-        let (locks, owner) = (self.session.get_locks(), &self.session.lock_owner);
-        let interval = lease.measurement_time.elapsed();
-        lease.measurement_time += interval;
-        for (row, delay) in &mut lease.writer_delays {
+        let (database, owner) = (&self.session.database, &self.session.lock_owner);
+        let Some(predictor) = &mut *database.contention.predictor.borrow_mut() else { return };
+        let (locks, now) = (self.session.get_locks(), Instant::now());
+        for (row, time) in lease.measurement_times.iter_mut().filter(|(_, time)| *time < now) {
+            let (delay, target) = (now - std::mem::replace(time, now), create_target(*row));
             let was_locked = (released_uses.iter())
                 .any(|used| !used.is_increment && (used.table_id, used.row_id) == *row);
-            if !was_locked && locks.is_reservation_costly(owner, create_target(*row)) {
-                *delay += interval;
+            if was_locked || !locks.is_reservation_costly(owner, target) {
+                continue;
+            }
+            predictor.record_writer_delay(*row, delay);
+            let cooldown = predictor.get_cooldown(*row);
+            if !cooldown.is_zero() && locks.suspend_reservations(target) {
+                spawn_local(end_cooldown(Rc::downgrade(database), *row, cooldown));
             }
         }
     }
 
-    /// Cancels the reservations, and starts the cooldowns of their rows.
     fn end_lease(&self, released_uses: &[RowUse]) {
-        let session = &*self.session;
         self.measure_writer_delays(released_uses);
-        session.get_locks().cancel_reservations(&session.lock_owner);
-        let Some(lease) = self.reservations.lease.take() else { return };
-        lease.timer.abort();
-        if let Some(predictor) = &mut *session.database.contention.predictor.borrow_mut() {
-            for &(row, delay) in lease.writer_delays.iter().filter(|entry| !entry.1.is_zero()) {
-                predictor.record_writer_delay(row, delay);
-            }
+        self.session.get_locks().cancel_reservations(&self.session.lock_owner);
+        if let Some(lease) = self.reservations.lease.take() {
+            lease.timer.abort();
         }
     }
 

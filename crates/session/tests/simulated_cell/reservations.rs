@@ -193,11 +193,92 @@ fn a_slow_payment_leaves_most_of_the_time_to_increments() {
     });
 }
 
+/// Repeats a payment with a pause on each of `client_count` connections, which first lock their own
+/// rows of `payers`, until the result is dropped. Returns the number of commits.
+async fn start_slow_payments(
+    cell: &SimulatedCell,
+    client_count: u64,
+    pause_millis: u64,
+) -> Rc<Cell<u64>> {
+    let setup = "CREATE TABLE payers (id int PRIMARY KEY, note int);
+        INSERT INTO payers SELECT generate_series(0, 99)";
+    Client::connect(cell, 0).await.query(setup).await;
+    let commit_count = Rc::new(Cell::new(0));
+    for index in 0..client_count {
+        let (mut client, count) = (Client::connect(cell, 0).await, Rc::downgrade(&commit_count));
+        spawn_local(async move {
+            while count.strong_count() > 0 {
+                client
+                    .query(&format!("BEGIN; SELECT FROM payers WHERE id = {index} FOR UPDATE"))
+                    .await;
+                client.query(INSERT_FIRST).await;
+                sleep_millis(pause_millis).await;
+                let answers = client.query(LOCK_FIRST).await + &client.query("COMMIT").await;
+                let increase = u64::from(!answers.contains("ERROR"));
+                count.upgrade().inspect(|count| count.update(|count| count + increase));
+            }
+        });
+    }
+    commit_count
+}
+
+#[test]
+fn any_number_of_slow_payments_leaves_most_of_the_time_to_increments() {
+    for (client_count, pause_millis) in [(16, 200), (8, 30)] {
+        run_scenario(async |cell| {
+            Client::connect(&cell, 0).await.query(SETUP).await;
+            let increment_count = start_increments(&cell).await;
+            sleep_millis(200).await;
+            let expected_count = increment_count.get() * 12;
+            let commit_count = start_slow_payments(&cell, client_count, pause_millis).await;
+            sleep_millis(1500).await;
+            increment_count.set(0);
+            commit_count.set(0);
+            sleep_millis(2400).await;
+            let (percentage, commit_count) =
+                (increment_count.get() * 100 / expected_count, commit_count.get());
+            assert!(
+                percentage >= 40 && commit_count >= 480 / pause_millis,
+                "client_count={client_count}: {percentage}%, {commit_count} commits"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_wait_for_a_reservation_fails_no_request_for_another_lock() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query(SETUP).await;
+        let _increments = start_increments(&cell).await;
+        let _payments = start_slow_payments(&cell, 16, 200).await;
+        sleep_millis(1500).await;
+        // Without a reservation, each of these would wait for at most one pause.
+        for (index, timeout_millis) in [300, 0, 300, 2000].into_iter().enumerate() {
+            client.query(&format!("SET lock_timeout = {timeout_millis}")).await;
+            let update = format!("UPDATE payers SET note = 1 WHERE id = {index}");
+            for text in [&update, "BEGIN; LOCK payers; COMMIT"] {
+                let wait_millis = time_query(&mut client, text).await;
+                assert!(wait_millis < 1000, "{text}: wait_millis={wait_millis}");
+            }
+        }
+    });
+}
+
 #[test]
 fn a_payment_that_outlasts_every_lease_reserves_nothing() {
     run_scenario(async |cell| {
         let (percentage, _) = measure_slow_client(&cell, [INSERT_FIRST, LOCK_FIRST], 1100).await;
         assert!(percentage >= 85, "{percentage}% of the increments remain");
+    });
+}
+
+/// No reservation covers such a transaction, so a busy row can fail each of its attempts.
+#[test]
+fn known_issue_slow_payment_starves_beside_increments() {
+    run_scenario(async |cell| {
+        let (_, commit_count) = measure_slow_client(&cell, [READ_FIRST, INSERT_FIRST], 100).await;
+        assert_eq!(commit_count, 0);
     });
 }
 
@@ -281,6 +362,19 @@ fn a_reservation_fails_no_request_for_its_row() {
             assert!(answer.ends_with("(1); SELECT 1; idle"), "{text}: {answer}");
         });
     }
+}
+
+#[test]
+fn a_queued_reservation_does_not_extend_the_timeout_for_an_idle_holder() {
+    run_trained_scenario(async |_, [mut holder, payer, mut writer]| {
+        holder.query(&format!("BEGIN; {CREDIT_FIRST}")).await;
+        payer.submit(Messages::new().query(BEGIN_PAYMENT));
+        sleep_millis(20).await;
+        let start_time = Instant::now();
+        let answer = writer.query(&format!("SET lock_timeout = 200; {LOCK_FIRST}")).await;
+        let wait_millis = start_time.elapsed().as_millis();
+        assert!(answer.contains("ERROR 55P03") && wait_millis < 300, "{answer}: {wait_millis} ms");
+    });
 }
 
 #[test]

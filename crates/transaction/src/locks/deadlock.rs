@@ -52,7 +52,8 @@ impl<'a> CycleSearch<'a> {
                 continue;
             }
             let Some(request) = owner.get_awaited_request() else { continue };
-            // Equal requests have the same blocking holders, apart from their own visited owners.
+            // Equal requests have the same blocking holders, apart from their own visited owners, and
+            // the same first blocking waiter.
             let request_key = (request.lock, request.held_modes.get());
             if visited_requests.contains(&request_key) {
                 continue;
@@ -62,6 +63,9 @@ impl<'a> CycleSearch<'a> {
             if pending.len() == pending_count {
                 let waiter = (queue.find_blocking_waiters(&request))
                     .find(|waiter| waiter.get_awaited_request().is_some());
+                if waiter.is_some() || !queue.has_conflicting_waiter(&request) {
+                    visited_requests.insert(request_key);
+                }
                 queue_edges.extend(waiter.map(|waiter| (request, waiter)));
             } else if !Rc::ptr_eq(owner, start) {
                 visited_requests.insert(request_key);

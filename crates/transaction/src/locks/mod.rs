@@ -1,8 +1,11 @@
 //! The lock table of one database: FIFO queues, upgrades and deadlock detection.
 //!
 //! - LOCK-1: two owners never hold one target in conflicting modes.
-//! - LOCK-2: a request is queued only while a holder or an earlier waiter blocks it.
+//! - LOCK-2: a request is queued only while a holder or an earlier waiter blocks it, or while it is a
+//!   reservation of a row whose reservations are suspended.
 
+#[cfg(test)]
+mod complexity_tests;
 mod deadlock;
 mod mode;
 mod optional;
@@ -12,6 +15,7 @@ mod revocation;
 mod status;
 #[cfg(test)]
 mod tests;
+mod timeout;
 mod wait;
 
 use std::cell::{Cell, RefCell};
@@ -98,6 +102,8 @@ pub struct LockOwner {
     /// The request on which the session is blocked. It is freed when it leaves its queue.
     awaited: RefCell<Weak<Request>>,
     waker: Cell<Option<Waker>>,
+    /// The number of waits that the session has begun.
+    wait_count: Cell<u64>,
     /// See [`optional`].
     optional_locks: RefCell<FxHashSet<Lock>>,
     /// The rows whose [`reservation`] the session holds or awaits.
@@ -107,6 +113,11 @@ pub struct LockOwner {
 impl LockOwner {
     pub fn new(process_id: i32) -> Self {
         Self { process_id, ..Self::default() }
+    }
+
+    fn set_awaited_request(&self, request: &Rc<Request>) {
+        self.awaited.replace(Rc::downgrade(request));
+        self.wait_count.update(|count| count + 1);
     }
 
     fn get_awaited_request(&self) -> Option<Rc<Request>> {
@@ -124,6 +135,8 @@ pub struct LockTable {
     contended_targets: RefCell<FxHashSet<LockTarget>>,
     /// The total length of the owners' `reserved_targets`.
     reservation_count: Cell<usize>,
+    /// The number of reservations that have ended.
+    ended_reservation_count: Cell<u64>,
 }
 
 /// The result of a request that does not wait.
@@ -146,7 +159,7 @@ impl LockTable {
     pub fn is_blocked(&self, owner: &Rc<LockOwner>, lock: Lock) -> bool {
         self.queues.borrow().get(&lock.target).is_some_and(|queue| {
             let held_modes = queue.get_held_modes(owner);
-            let request = Request { owner: owner.clone(), lock, held_modes: Cell::new(held_modes) };
+            let request = Request::new(owner, lock, held_modes);
             !held_modes.contains(lock.mode) && !queue.is_grantable(&request)
         })
     }
@@ -194,7 +207,7 @@ impl LockTable {
     /// Queues a request that is blocked, and adds its edges to the wait-for graph.
     fn begin_wait(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {
         self.request_lock(owner, lock, |queue, request| {
-            owner.awaited.replace(Rc::downgrade(queue.add_waiter(request)));
+            owner.set_awaited_request(queue.add_waiter(request));
             self.contended_targets.borrow_mut().insert(lock.target);
             self.graph_version.update(|version| version + 1);
         })
@@ -212,7 +225,7 @@ impl LockTable {
         }
         let queue = queues.entry(lock.target).or_default();
         let held_modes = queue.get_held_modes(owner);
-        let request = Request { owner: owner.clone(), lock, held_modes: Cell::new(held_modes) };
+        let request = Request::new(owner, lock, held_modes);
         let optional_locks = &mut *owner.optional_locks.borrow_mut();
         let was_optional = (!optional_locks.is_empty() && optional_locks.remove(&lock))
             || self.unmark_reservation(owner, lock);
@@ -237,7 +250,7 @@ impl LockTable {
             return;
         }
         self.contended_targets.borrow_mut().remove(&lock.target);
-        if !queue.has_holders() {
+        if !queue.has_holders() && !queue.is_suspended() {
             queues.remove(&lock.target);
             if queues.is_empty()
                 && let spare_queues = std::mem::take(&mut *queues)

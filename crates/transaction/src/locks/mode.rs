@@ -1,5 +1,7 @@
 //! Lock modes and their conflicts.
 
+use std::sync::LazyLock;
+
 use crate::TableLockMode;
 
 /// The strength of a row lock. The modes that PostgreSQL has conflict as they do there.
@@ -141,7 +143,16 @@ impl ModeSet {
     }
 
     pub(super) fn conflicts_with(self, mode: Mode) -> bool {
-        let is_conflicting = |own| self.contains(own) && are_conflicting(own, mode);
-        self.0 != 0 && mode.list_family().into_iter().any(is_conflicting)
+        self.0 & CONFLICTING_MODES[mode.get_bit().ilog2() as usize].0 != 0
     }
 }
+
+/// By the position of a mode's bit.
+static CONFLICTING_MODES: LazyLock<[ModeSet; 2 * Mode::COUNT]> = LazyLock::new(|| {
+    let modes = [LockMode::ALL.map(Mode::Row), TABLE_MODES.map(Mode::Table)];
+    std::array::from_fn(|index| {
+        let mode = modes.as_flattened()[index];
+        let others = mode.list_family().into_iter().filter(|&other| are_conflicting(mode, other));
+        others.fold(ModeSet::default(), ModeSet::with)
+    })
+});

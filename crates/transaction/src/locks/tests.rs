@@ -4,10 +4,11 @@ use rand::{Rng, SeedableRng};
 
 use super::deadlock::CycleSearch;
 use super::*;
+use crate::TableLockMode;
 
 const WAITER_COUNT: usize = 1900;
 
-fn create_row_lock(rowid: i64, mode: LockMode) -> Lock {
+pub(super) fn create_row_lock(rowid: i64, mode: LockMode) -> Lock {
     Lock { target: LockTarget::Row(1, rowid), mode: Mode::Row(mode) }
 }
 
@@ -16,7 +17,11 @@ fn create_database_lock(mode: LockMode) -> Lock {
 }
 
 /// Returns an owner that holds `held_locks` and waits for `awaited_lock`.
-fn add_waiter(table: &LockTable, held_locks: &[Lock], awaited_lock: Lock) -> Rc<LockOwner> {
+pub(super) fn add_waiter(
+    table: &LockTable,
+    held_locks: &[Lock],
+    awaited_lock: Lock,
+) -> Rc<LockOwner> {
     let owner = Rc::default();
     for &lock in held_locks {
         assert_eq!(table.try_acquire(&owner, lock), Acquisition::Granted);
@@ -63,17 +68,22 @@ fn holder_knows_whether_a_session_waits_for_it() {
     assert_eq!(check_owners(), [false, false, false]);
 }
 
-/// Owners request random locks and end at random. They must never hold conflicting locks, and never
-/// all stay blocked.
+/// Owners request random locks and end at random. They must never hold conflicting locks, never stay
+/// queued without a blocker, and never all stay blocked.
 #[test]
 fn random_requests_exclude_each_other_and_make_progress() {
-    for seed in 0..300 {
+    for seed in 0..600 {
         let mut random = StdRng::seed_from_u64(seed);
         let table = LockTable::default();
         let owners: [Rc<LockOwner>; 5] = Default::default();
-        let locks: Vec<_> = (0..3)
-            .flat_map(|rowid| LockMode::ALL.map(|mode| create_row_lock(rowid, mode)))
-            .collect();
+        let has_table_locks = seed >= 300;
+        let create_locks = |id: u32| match has_table_locks {
+            false => LockMode::ALL.map(|mode| create_row_lock(id.into(), mode)),
+            true => (Mode::Table(TableLockMode::Share).list_family())
+                .map(|mode| Lock { target: LockTarget::Table(id), mode }),
+        };
+        let locks: Vec<_> = (0..3).flat_map(create_locks).collect();
+        let pinning_owner = Rc::default();
         let release_all = |owner: &Rc<LockOwner>| {
             let awaited_lock = owner.get_awaited_request().map(|request| request.lock);
             awaited_lock.iter().chain(&locks).for_each(|&lock| table.release(owner, lock));
@@ -81,6 +91,7 @@ fn random_requests_exclude_each_other_and_make_progress() {
         let is_running = |owner: &&Rc<LockOwner>| owner.get_awaited_request().is_none();
         for _ in 0..200 {
             if !owners.iter().any(|owner| is_running(&owner)) {
+                release_all(&pinning_owner);
                 let victims = owners.iter().filter(|owner| table.resolve_deadlock(owner).is_err());
                 victims.for_each(release_all);
             }
@@ -89,8 +100,18 @@ fn random_requests_exclude_each_other_and_make_progress() {
             let owner = owner.unwrap_or_else(|| panic!("undetected deadlock: seed={seed}"));
             match random.random_ratio(1, 6) {
                 true => release_all(owner),
-                false => _ = table.begin_wait(owner, *locks.choose(&mut random).unwrap()),
+                false => {
+                    // Only on a table can an owner have several requests.
+                    if has_table_locks && random.random_ratio(1, 4) {
+                        let lock = *locks.choose(&mut random).unwrap();
+                        table.enqueue(&pinning_owner, lock);
+                    }
+                    table.begin_wait(owner, *locks.choose(&mut random).unwrap());
+                }
             }
+            let has_grantable_waiter =
+                table.queues.borrow().values().any(LockQueue::has_grantable_waiter);
+            assert!(!has_grantable_waiter, "LOCK-2 violated: seed={seed}");
             let held: Vec<_> = (0..owners.len())
                 .flat_map(|index| locks.iter().map(move |&lock| (index, lock)))
                 .filter(|&(index, lock)| table.is_held(&owners[index], lock))

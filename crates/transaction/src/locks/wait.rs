@@ -50,45 +50,45 @@ impl LockTable {
         timeout: Option<Duration>,
         waiter: &dyn LockWaiter,
     ) -> SqlResult<()> {
-        let timeout = timeout.unwrap_or(Duration::MAX);
-        self.wait_behind_reservations(owner, lock, timeout, waiter)
-            .inspect_err(|_| self.release(owner, lock))?;
-        let deadline = waiter.get_monotonic_time().saturating_add(timeout);
+        let result = self.wait_for_turn(owner, lock, timeout, waiter);
+        result.inspect_err(|_| self.release(owner, lock))
+    }
+
+    fn wait_for_turn(
+        &self,
+        owner: &Rc<LockOwner>,
+        lock: Lock,
+        timeout: Option<Duration>,
+        waiter: &dyn LockWaiter,
+    ) -> SqlResult<()> {
+        let is_behind_reservation = self.is_behind_reservation(owner, lock);
+        if self.begin_wait(owner, lock) != Acquisition::Blocked {
+            return Ok(());
+        }
+        let mut wait_start = timeout.and_then(|_| self.record_wait_start(owner));
+        let (start_time, timeout) = (waiter.get_monotonic_time(), timeout.unwrap_or(Duration::MAX));
+        if is_behind_reservation {
+            self.prioritize_key_share_upgrade(owner, lock);
+            self.wait_for_grant(owner, start_time + timeout.min(MAX_RESERVATION_DELAY), waiter)?;
+            if owner.is_waiting() {
+                self.overtake_reservations(owner, lock, false);
+            }
+        }
+        let mut deadline = start_time.saturating_add(timeout);
         // An increment lock can be revoked between its grant and the owner's wake-up.
         while self.begin_wait(owner, lock) == Acquisition::Blocked {
-            let result = self.wait_for_grant(owner, deadline, waiter);
-            result.inspect_err(|_| self.release(owner, lock))?;
-            if owner.is_waiting() {
-                self.release(owner, lock);
+            self.wait_for_grant(owner, deadline, waiter)?;
+            if !owner.is_waiting() {
+                continue;
+            }
+            if !wait_start.take().is_some_and(|start| self.may_reservation_have_delayed(&start)) {
                 return Err(sql_error!(
                     LOCK_NOT_AVAILABLE,
                     "canceling statement due to lock timeout"
                 ));
             }
-        }
-        Ok(())
-    }
-
-    /// Waits until `lock` is granted, or no reservation is ahead of it, for at most `timeout`. That
-    /// wait does not count towards the timeout of the request (LOCK-4).
-    fn wait_behind_reservations(
-        &self,
-        owner: &Rc<LockOwner>,
-        lock: Lock,
-        timeout: Duration,
-        waiter: &dyn LockWaiter,
-    ) -> SqlResult<()> {
-        if !self.is_behind_reservation(owner, lock) {
-            return Ok(());
-        }
-        self.begin_wait(owner, lock);
-        self.prioritize_key_share_upgrade(owner, lock);
-        let start_time = waiter.get_monotonic_time();
-        for (delay, is_urgent) in [(timeout.min(MAX_RESERVATION_DELAY), false), (timeout, true)] {
-            self.wait_for_grant(owner, start_time.saturating_add(delay), waiter)?;
-            if owner.is_waiting() {
-                self.overtake_reservations(owner, lock, is_urgent);
-            }
+            self.expedite_request(owner);
+            deadline = waiter.get_monotonic_time().saturating_add(timeout);
         }
         Ok(())
     }
