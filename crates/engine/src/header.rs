@@ -263,7 +263,7 @@ impl Header {
                 (self.sequences.get_all().iter().map(|&(id, _)| id))
                     .filter(|&id| id != TRANSACTION_IDS.state_id)
                     .collect(),
-                catalog.get_sequences().map(|sequence| sequence.state_id).collect(),
+                catalog.get_sequences_atomically().map(|sequence| sequence.state_id).collect(),
             ),
         };
         let added =

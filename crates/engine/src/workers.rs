@@ -85,11 +85,22 @@ pub(crate) struct WorkerSet {
     database: DatabaseId,
     memory: Account,
     permits: Arc<Semaphore>,
+    refusal: Option<SqlError>,
 }
 
 impl WorkerSet {
     pub fn new(database: DatabaseId, memory: Account) -> Self {
-        Self { database, memory, permits: Arc::new(Semaphore::new(MAX_WORKER_COUNT)) }
+        Self {
+            database,
+            memory,
+            permits: Arc::new(Semaphore::new(MAX_WORKER_COUNT)),
+            refusal: None,
+        }
+    }
+
+    /// Makes each statement fail with `error`, as if it were cancelled, once it needs a worker.
+    pub fn refuse_jobs(&mut self, error: SqlError) {
+        self.refusal = Some(error);
     }
 
     /// See [`celldb_sql_types::Workers::run_job`].
@@ -129,6 +140,7 @@ impl WorkerSet {
     }
 
     fn acquire_permit(&self, interrupt: &Interrupt) -> SqlResult<OwnedSemaphorePermit> {
+        self.refusal.iter().for_each(|error| interrupt.cancellation.trigger(error.clone()));
         interrupt.check()?;
         interrupt.wait(Arc::clone(&self.permits).acquire_owned())?.map_err(SqlError::internal)
     }

@@ -7,6 +7,8 @@ use std::sync::{Arc, OnceLock};
 
 use sha2::{Digest, Sha256};
 
+use super::object_index::count_object_steps;
+
 /// A chunk has the ids that are equal apart from this many low bits.
 const CHUNK_BIT_COUNT: u32 = 8;
 
@@ -65,7 +67,7 @@ impl<T> Clone for IdMap<T> {
 
 impl<T: PartialEq> PartialEq for IdMap<T> {
     fn eq(&self, other: &Self) -> bool {
-        self.iter().eq(other.iter())
+        self.iter_atomically().eq(other.iter_atomically())
     }
 }
 
@@ -75,8 +77,12 @@ impl<T> IdMap<T> {
         find_entry(&find_entry(&self.0, id >> CHUNK_BIT_COUNT)?.values, id)
     }
 
-    /// Returns the values in ascending order of their ids.
+    /// Returns the values in ascending order of their ids. A long list may yield.
     pub fn iter(&self) -> impl Iterator<Item = &(u32, Arc<T>)> {
+        count_object_steps(self.iter_atomically())
+    }
+
+    pub fn iter_atomically(&self) -> impl Iterator<Item = &(u32, Arc<T>)> {
         self.0.iter().flat_map(|(_, chunk)| &chunk.values)
     }
 

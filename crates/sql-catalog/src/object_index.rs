@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use celldb_sql_types::count_steps;
 use rpds::RedBlackTreeSetSync;
 
-use super::{Catalog, Object, Oid, Relation};
+use super::{Catalog, Object, Oid, PublicationTarget, Relation, Sequence};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ObjectKey {
@@ -20,6 +21,10 @@ pub(crate) enum ObjectKey {
     Referenced(Oid),
     /// The table to which a foreign key refers.
     KeyTarget(Oid),
+    /// The publication, the table or the schema to which a member of a publication refers.
+    MemberOf(Oid),
+    /// The publication of a member, and its table or schema.
+    Membership(Oid, PublicationTarget),
     /// The other keys stand for the kinds of which most catalogs have few objects.
     Composite,
     Domain,
@@ -46,8 +51,11 @@ impl ObjectKey {
 pub(crate) struct ObjectIndex(RedBlackTreeSetSync<(ObjectKey, Oid)>);
 
 impl ObjectIndex {
-    /// Replaces one version of the object `id` with another.
+    /// Replaces one version of the object `id` with another. It may yield.
     pub fn replace(&mut self, id: Oid, versions: [Option<&Object>; 2]) {
+        const STEPS_PER_CHANGE: usize = 128;
+        // A cancellation also fails the next check, which can report it.
+        count_steps(STEPS_PER_CHANGE).ok();
         let [old_keys, new_keys] = versions.map(|object| object.map(list_keys).unwrap_or_default());
         for &key in old_keys.difference(&new_keys) {
             self.0.remove_mut(&(key, id));
@@ -92,6 +100,13 @@ fn list_keys(object: &Object) -> BTreeSet<ObjectKey> {
         Object::Role(role) => keys.extend([ObjectKey::Role, ObjectKey::from_name(&role.name)]),
         Object::Security(_) => keys.extend([ObjectKey::Security]),
         Object::Publication(_) => keys.extend([ObjectKey::Publication]),
+        Object::PublicationMember(member) => {
+            let (id, target) = (member.publication_id, member.target);
+            keys.extend([ObjectKey::MemberOf(id), ObjectKey::Membership(id, target)]);
+            if let PublicationTarget::Table(id) | PublicationTarget::Schema(Some(id)) = target {
+                keys.insert(ObjectKey::MemberOf(id));
+            }
+        }
         Object::Schema(_) => keys.extend([ObjectKey::Schema]),
         Object::Enum(_) => keys.extend([ObjectKey::Enum]),
         Object::Extension(_) => keys.extend([ObjectKey::Extension]),
@@ -100,10 +115,30 @@ fn list_keys(object: &Object) -> BTreeSet<ObjectKey> {
     keys
 }
 
+/// Makes each loop over many objects of a catalog yield, whatever it does with them.
+pub(crate) fn count_object_steps<T>(objects: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+    /// A look-up by name or id never yields.
+    const UNCOUNTED_OBJECT_COUNT: usize = 16;
+    const STEPS_PER_OBJECT: usize = 16;
+    objects.enumerate().map(|(index, object)| {
+        if index >= UNCOUNTED_OBJECT_COUNT {
+            // A cancellation also fails the next check, which can report it.
+            count_steps(STEPS_PER_OBJECT).ok();
+        }
+        object
+    })
+}
+
 impl Catalog {
-    /// Returns the objects that have `key`, in creation order.
+    /// Returns the objects that have `key`, in creation order. A long list may yield.
     pub(crate) fn find_objects(&self, key: ObjectKey) -> impl Iterator<Item = &Object> + use<'_> {
-        self.index.0.range((key, 0)..=(key, Oid::MAX)).filter_map(|&(_, id)| self.get_object(id))
+        let entries = self.index.0.range((key, 0)..=(key, Oid::MAX));
+        count_object_steps(entries.filter_map(|&(_, id)| self.get_object(id)))
+    }
+
+    /// Like [`Catalog::get_sequences`], for a caller that must not yield.
+    pub fn get_sequences_atomically(&self) -> impl Iterator<Item = &Sequence> {
+        self.objects.iter_atomically().filter_map(|(_, entry)| entry.object.as_sequence())
     }
 
     /// Returns at least the objects that define a relation, a type, a function or a constraint called `name`.

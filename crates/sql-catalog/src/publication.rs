@@ -30,7 +30,7 @@ pub struct PublicationMember {
     pub column_ids: Vec<ColumnId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PublicationTarget {
     Table(Oid),
     /// `None` for `public`.
@@ -131,7 +131,11 @@ impl Catalog {
 
     /// Returns the members that refer to the publication, the table or the schema `id`.
     pub fn get_publication_members(&self, id: Oid) -> impl Iterator<Item = &PublicationMember> {
-        self.find_objects(ObjectKey::Referenced(id)).filter_map(|object| match object {
+        self.find_members(ObjectKey::MemberOf(id))
+    }
+
+    fn find_members(&self, key: ObjectKey) -> impl Iterator<Item = &PublicationMember> {
+        self.find_objects(key).filter_map(|object| match object {
             Object::PublicationMember(member) => Some(member),
             _ => None,
         })
@@ -139,15 +143,14 @@ impl Catalog {
 
     /// Returns the column list with which `publication` names `table` itself, or its schema.
     fn find_membership(&self, publication: &Publication, table: &Table) -> Option<&[ColumnId]> {
-        let mut members = self.get_publication_members(table.id);
-        if let Some(member) = members.find(|member| member.publication_id == publication.id) {
+        let find_member =
+            |target| self.find_members(ObjectKey::Membership(publication.id, target)).next();
+        if let Some(member) = find_member(PublicationTarget::Table(table.id)) {
             return Some(&member.column_ids);
         }
         let schema =
             PublicationTarget::Schema(self.find_object_schema(table.id).map(|found| found.id));
-        let has_schema =
-            || self.get_publication_members(publication.id).any(|member| member.target == schema);
-        (publication.has_all_tables || has_schema()).then_some(&[])
+        (publication.has_all_tables || find_member(schema).is_some()).then_some(&[])
     }
 
     pub fn is_publishable(&self, table: &Table) -> bool {

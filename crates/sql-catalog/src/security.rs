@@ -36,7 +36,7 @@ impl Security {
         let acl = match object_id {
             SYSTEM_SCHEMA_ID | PUBLIC_SCHEMA_ID | INFORMATION_SCHEMA_ID => {
                 let mut acl = Acl::create_default(ObjectClass::Schema, OWNER_ROLE_ID);
-                acl.add_privileges((PUBLIC_ROLE_ID, OWNER_ROLE_ID), Privileges::USAGE, false);
+                acl.add_privileges((PUBLIC_ROLE_ID, OWNER_ROLE_ID), Privileges::USAGE);
                 Some(acl)
             }
             _ => None,

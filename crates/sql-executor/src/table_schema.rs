@@ -6,7 +6,7 @@ use celldb_sql_binder::tree::Expr;
 use celldb_sql_binder::{Binder, Parameters};
 use celldb_sql_catalog::{Catalog, Index, Oid, Table};
 use celldb_sql_types::{
-    Context, Cost, SqlError, SqlResult, Term, TermKey, Type, Value, run_with_cost,
+    Context, Cost, SqlError, SqlResult, Term, TermKey, Type, Value, count_steps, run_with_cost,
 };
 use celldb_transaction::{
     AccessPath, ColumnSchema, ColumnSet, IndexSchema, KeySchema, KeySource, RowExpression,
@@ -16,8 +16,12 @@ use celldb_transaction::{
 use crate::compiler::plan_expressions;
 use crate::expression::{RowOperand, RowProgram};
 
+/// The cost of describing a table or an index, in the steps of [`count_steps`].
+const STEPS_PER_PART: usize = 32;
+
 /// The result has the indexes that are B-trees of their own, in the order of the table.
 pub fn create_table_schema(table: &Table, catalog: &Arc<Catalog>) -> SqlResult<Arc<TableSchema>> {
+    count_steps(STEPS_PER_PART * (1 + table.indexes.len()) + table.columns.len())?;
     let columns = table
         .columns
         .iter()

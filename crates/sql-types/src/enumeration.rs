@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::text::MAX_NAME_BYTES;
-use crate::{SqlError, SqlResult, Type, Value};
+use crate::{SqlError, SqlResult, Type, Value, count_steps};
 
 /// The distance between the ranks of appended labels. It allows 24 nested insertions into one gap,
 /// and the first 127 ranks take four bytes in a row.
@@ -17,8 +17,7 @@ const RANK_GAP: i64 = 1 << 24;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EnumType {
     pub name: String,
-    /// Sorted by rank.
-    labels: Vec<EnumLabel>,
+    labels: LabelList,
     /// The ranks of the labels that the current transaction has added, and therefore must not use.
     #[serde(skip)]
     pub uncommitted_ranks: Vec<i64>,
@@ -28,6 +27,44 @@ pub struct EnumType {
 pub struct EnumLabel {
     pub text: String,
     pub rank: i64,
+}
+
+/// It is stored as `by_rank` alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<EnumLabel>", into = "Vec<EnumLabel>")]
+struct LabelList {
+    by_rank: Vec<EnumLabel>,
+    /// The indexes of `by_rank`, in the order of their texts.
+    text_order: Vec<usize>,
+}
+
+impl From<Vec<EnumLabel>> for LabelList {
+    fn from(by_rank: Vec<EnumLabel>) -> Self {
+        let mut text_order = Vec::from_iter(0..by_rank.len());
+        text_order.sort_by_key(|&index| &by_rank[index].text);
+        Self { by_rank, text_order }
+    }
+}
+
+impl From<LabelList> for Vec<EnumLabel> {
+    fn from(labels: LabelList) -> Self {
+        labels.by_rank
+    }
+}
+
+impl LabelList {
+    fn search_text(&self, text: &str) -> Result<usize, usize> {
+        self.text_order.binary_search_by_key(&text, |&index| &self.by_rank[index].text)
+    }
+
+    fn insert_label(&mut self, index: usize, label: EnumLabel) {
+        let (Ok(position) | Err(position)) = self.search_text(&label.text);
+        if index < self.by_rank.len() {
+            self.text_order.iter_mut().for_each(|other| *other += usize::from(*other >= index));
+        }
+        self.text_order.insert(position, index);
+        self.by_rank.insert(index, label);
+    }
 }
 
 impl EnumLabel {
@@ -52,7 +89,7 @@ pub struct LabelRenames(BTreeMap<u32, BTreeMap<String, String>>);
 impl LabelRenames {
     /// Adds the differences between two versions of the enum `oid`.
     pub fn add_enum(&mut self, oid: u32, old: &EnumType, new: &EnumType) {
-        for label in &old.labels {
+        for label in old.get_labels() {
             if let Ok(new_text) = new.get_text(label.rank)
                 && new_text != label.text
             {
@@ -91,8 +128,9 @@ impl LabelRenames {
 impl EnumType {
     pub fn new(name: String, labels: &[String]) -> SqlResult<Self> {
         let mut enum_type =
-            Self { name, labels: Vec::with_capacity(labels.len()), uncommitted_ranks: Vec::new() };
+            Self { name, labels: LabelList::default(), uncommitted_ranks: Vec::new() };
         for label in labels {
+            count_steps(8)?;
             if enum_type.find_label(label).is_some() {
                 // PostgreSQL leaves this check to an index of its catalog.
                 return Err(sql_error!(UNIQUE_VIOLATION, "enum label \"{label}\" is repeated")
@@ -104,17 +142,17 @@ impl EnumType {
     }
 
     pub fn get_labels(&self) -> &[EnumLabel] {
-        &self.labels
+        &self.labels.by_rank
     }
 
     pub fn add_label(&mut self, text: &str, position: LabelPosition<'_>) -> SqlResult<()> {
         self.check_new_label(text)?;
         let index = match position {
-            LabelPosition::Last => self.labels.len(),
+            LabelPosition::Last => self.labels.by_rank.len(),
             LabelPosition::Before(neighbor) => self.get_label_index(neighbor)?,
             LabelPosition::After(neighbor) => self.get_label_index(neighbor)? + 1,
         };
-        let (previous, next) = self.labels.split_at(index);
+        let (previous, next) = self.labels.by_rank.split_at(index);
         let rank = match (previous.last(), next.first()) {
             (None, None) => 0,
             (Some(previous), None) => previous.rank + RANK_GAP,
@@ -129,14 +167,16 @@ impl EnumType {
                 )));
             }
         };
-        self.labels.insert(index, EnumLabel { text: text.to_owned(), rank });
+        self.labels.insert_label(index, EnumLabel { text: text.to_owned(), rank });
         Ok(())
     }
 
     pub fn rename_label(&mut self, old_text: &str, new_text: &str) -> SqlResult<()> {
         let index = self.get_label_index(old_text)?;
         self.check_new_label(new_text)?;
-        self.labels[index].text = new_text.to_owned();
+        let mut labels = std::mem::take(&mut self.labels.by_rank);
+        labels[index].text = new_text.to_owned();
+        self.labels = labels.into();
         Ok(())
     }
 
@@ -148,7 +188,7 @@ impl EnumType {
                 "invalid input value for enum {name}: \"{text}\""
             )
         })?;
-        let rank = self.labels[index].rank;
+        let rank = self.labels.by_rank[index].rank;
         if self.uncommitted_ranks.contains(&rank) {
             let error = sql_error!(
                 UNSAFE_NEW_ENUM_VALUE_USAGE,
@@ -163,14 +203,14 @@ impl EnumType {
     }
 
     pub(crate) fn get_text(&self, rank: i64) -> SqlResult<&str> {
-        match self.labels.binary_search_by_key(&rank, |label| label.rank) {
-            Ok(index) => Ok(&self.labels[index].text),
+        match self.labels.by_rank.binary_search_by_key(&rank, |label| label.rank) {
+            Ok(index) => Ok(&self.labels.by_rank[index].text),
             Err(_) => Err(sql_error!(DATA_CORRUPTED, "enum {} has no rank {rank}", self.name)),
         }
     }
 
     fn find_label(&self, text: &str) -> Option<usize> {
-        self.labels.iter().position(|label| label.text == text)
+        self.labels.search_text(text).ok().map(|position| self.labels.text_order[position])
     }
 
     fn get_label_index(&self, text: &str) -> SqlResult<usize> {

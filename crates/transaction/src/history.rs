@@ -169,6 +169,25 @@ impl History {
             (version, version, version);
     }
 
+    /// Returns `false` if a history of `max_bytes` would drop some of `change_count` changes at once.
+    pub fn can_keep(change_count: usize, max_bytes: usize) -> bool {
+        change_count <= (max_bytes / CHANGE_OVERHEAD_BYTES).max(MAX_SEARCHED_CHANGE_COUNT)
+    }
+
+    /// Records a commit whose changes of `table_id` are too many to keep.
+    pub fn add_omitted_changes(
+        &mut self,
+        table_id: TableId,
+        version: Version,
+        may_remove_key: bool,
+    ) {
+        let versions = &mut self.tables.entry(table_id).or_default().versions;
+        (versions.any_row, versions.unknown_rows) = (version, version);
+        if may_remove_key {
+            versions.key_removal = version;
+        }
+    }
+
     pub fn add_definition(&mut self, table_id: TableId, version: Version) {
         self.tables.entry(table_id).or_default().versions.definition = version;
     }

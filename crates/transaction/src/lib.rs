@@ -14,6 +14,7 @@
 //! - TXN-7: the catalog moves only over DDL that changes nothing the transaction has used. Without a
 //!   read set, the first observation fixes both the snapshot and the catalog.
 
+mod change_images;
 mod column_set;
 mod command;
 mod cursor;
@@ -51,9 +52,9 @@ pub use published_table::{
 };
 pub use row_counts::{RowCounter, RowCounts};
 pub use row_store::{
-    AccessPath, CommandKind, ExclusionCheck, Increment, KeyConflict, LockOutcome, LockedRow,
-    NewIndex, RowFilter, RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock, WriteOutcome,
-    create_restart_error, is_restart,
+    AccessPath, ColumnEquality, CommandKind, ExclusionCheck, Increment, KeyConflict, LockOutcome,
+    LockedRow, NewIndex, RowFilter, RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock,
+    WriteOutcome, create_restart_error, is_restart,
 };
 pub use schema::{
     ColumnSchema, IndexSchema, KeySchema, KeySource, Row, RowExpression, RowId, TableId,

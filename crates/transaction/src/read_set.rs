@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use celldb_sql_types::StoredValue;
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::command::CommandId;
 use crate::key::create_row_key;
@@ -21,6 +22,9 @@ const SUMMARY_READ_COUNT: usize = 16;
 const SUMMARY_READS_PER_WRITE: usize = 2;
 /// Reads of one table whose keys are larger in total count as a read of all its rows.
 const MAX_KEY_BYTES: usize = 32 << 20;
+/// With more entries in [`ReadSet::tables`], they are found through a hash table. Each plan has its own
+/// schema of a table, and once a table has this many entries, equal schemas share one.
+const MAX_SCANNED_TABLE_COUNT: usize = 32;
 
 /// The commits against which a read must still be validated.
 #[derive(Clone, Copy)]
@@ -150,6 +154,8 @@ pub(crate) struct NewerRows {
 
 pub(crate) struct ReadSet {
     pub tables: Vec<TableReads>,
+    /// The indexes in `tables` of each table, if there are over [`MAX_SCANNED_TABLE_COUNT`] in all.
+    table_indexes: FxHashMap<TableId, SmallVec<[usize; 2]>>,
     /// See [`UsedDefinitions::probed_table_ids`](crate::UsedDefinitions::probed_table_ids).
     pub probed_table_ids: FxHashSet<TableId>,
     pub newer_rows: FxHashMap<TableId, NewerRows>,
@@ -168,6 +174,7 @@ impl ReadSet {
     pub fn new(max_read_count: usize) -> Self {
         Self {
             tables: Vec::new(),
+            table_indexes: FxHashMap::default(),
             probed_table_ids: FxHashSet::default(),
             newer_rows: FxHashMap::default(),
             snapshot_version: 0,
@@ -233,6 +240,7 @@ impl ReadSet {
                 columns: ColumnSet::EMPTY,
                 versions,
             });
+            self.index_tables();
             self.tables.len() - 1
         });
         let table_reads = &mut self.tables[index];
@@ -249,7 +257,26 @@ impl ReadSet {
     }
 
     fn find_table(&self, table: &Arc<TableSchema>) -> Option<usize> {
-        self.tables.iter().rposition(|reads| Arc::ptr_eq(&reads.table, table))
+        if self.tables.len() <= MAX_SCANNED_TABLE_COUNT {
+            return self.tables.iter().rposition(|reads| Arc::ptr_eq(&reads.table, table));
+        }
+        let indexes = self.table_indexes.get(&table.id)?;
+        let (own, shared) = indexes.split_at(indexes.len().min(MAX_SCANNED_TABLE_COUNT));
+        let is_same = |&&index: &&usize| Arc::ptr_eq(&self.tables[index].table, table);
+        let is_equal =
+            |index: &&usize| is_same(index) || self.tables[**index].table.has_equal_trees(table);
+        own.iter().find(is_same).or_else(|| shared.iter().find(is_equal)).copied()
+    }
+
+    /// Follows the addition of an entry to `tables`.
+    fn index_tables(&mut self) {
+        if self.tables.len() <= MAX_SCANNED_TABLE_COUNT {
+            return;
+        }
+        let first_index = if self.table_indexes.is_empty() { 0 } else { self.tables.len() - 1 };
+        for (index, reads) in self.tables.iter().enumerate().skip(first_index) {
+            self.table_indexes.entry(reads.table.id).or_default().push(index);
+        }
     }
 
     /// Follows the scan of the read `number`, and ends its range at `end`.
@@ -279,11 +306,16 @@ impl ReadSet {
 
     /// Removes the reads from `first_number` on, which a restarted statement has made.
     pub fn discard_reads(&mut self, first_number: ReadNumber) {
+        let table_count = self.tables.len();
         self.tables.retain_mut(|TableReads { reads, probed_rows, .. }| {
             while reads.pop_if(|(number, _)| *number >= first_number).is_some() {}
             while probed_rows.pop_if(|(number, ..)| *number >= first_number).is_some() {}
             !reads.is_empty() || !probed_rows.is_empty()
         });
+        if self.tables.len() < table_count {
+            self.table_indexes.clear();
+            self.index_tables();
+        }
     }
 
     pub fn add_newer_row(&mut self, table_id: TableId, row_id: RowId, change: &NewerRow) {
@@ -313,6 +345,7 @@ impl ReadSet {
             table.reads.len() > max_count || !table.probed_rows.is_empty()
         };
         self.tables.iter_mut().filter(is_large).for_each(TableReads::merge_reads);
+        self.table_indexes.clear();
         std::mem::take(&mut self.tables)
     }
 

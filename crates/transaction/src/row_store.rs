@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, SqlError, SqlResult, SqlState, Value};
+use celldb_sql_types::{Context, SqlError, SqlResult, SqlState, Type, Value};
 
 use crate::{
     CarriedColumn, CatalogRead, ColumnSet, Command, Cursor, Definitions, KeyRange, LockMode,
@@ -306,6 +306,23 @@ pub trait RowFilter {
     fn matches_late_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
         self.matches_row(row, context)
     }
+
+    /// Returns equalities that each matching row satisfies.
+    fn list_equalities(&self) -> Vec<ColumnEquality<'_>> {
+        Vec::new()
+    }
+
+    /// Returns an equivalent filter that copies and sorts its operands once for all rows, if there is one.
+    fn begin_series(&self) -> Option<Rc<dyn RowFilter + '_>> {
+        None
+    }
+}
+
+/// The condition that a column equals `value`, when both are compared as `data_type`.
+pub struct ColumnEquality<'a> {
+    pub column_index: usize,
+    pub data_type: Type,
+    pub value: &'a Value,
 }
 
 /// The assignments of an increment, with their operands already evaluated.

@@ -95,6 +95,28 @@ impl TableSchema {
         self.row_id_column.map(|_| AccessPath::Table).into_iter().chain(indexes)
     }
 
+    /// Returns whether both schemas give each row the same keys. Expressions and composite types
+    /// count as different.
+    pub(crate) fn has_equal_trees(&self, other: &Self) -> bool {
+        let are_keys_equal = |(left, right): (&KeySchema, &KeySchema)| {
+            matches!((&left.source, &right.source), (KeySource::Column(left), KeySource::Column(right)) if left == right)
+                && (left.data_type, left.is_descending) == (right.data_type, right.is_descending)
+        };
+        let are_indexes_equal = |(left, right): (&IndexSchema, &IndexSchema)| {
+            (left.id, left.uniqueness, left.keys.len())
+                == (right.id, right.uniqueness, right.keys.len())
+                && left.predicate.is_none()
+                && right.predicate.is_none()
+                && left.keys.iter().zip(&right.keys).all(are_keys_equal)
+        };
+        (self.id, self.row_id_column, &self.columns)
+            == (other.id, other.row_id_column, &other.columns)
+            && self.composite_columns.is_empty()
+            && other.composite_columns.is_empty()
+            && self.indexes.len() == other.indexes.len()
+            && self.indexes.iter().zip(&other.indexes).all(are_indexes_equal)
+    }
+
     /// Returns the columns that determine whether and where `path` has an entry for a row.
     pub(crate) fn get_key_columns(&self, path: AccessPath) -> ColumnSet {
         match path {

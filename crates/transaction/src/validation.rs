@@ -4,44 +4,21 @@
 //! inserts, deletes or changes a used column.
 
 use std::cell::RefCell;
-use std::ops::{Bound, RangeInclusive};
 use std::rc::Rc;
-use std::sync::Arc;
 
 use celldb_sql_types::{Context, SqlResult, Type, count_steps};
 use smallvec::SmallVec;
 
+use crate::change_images::{ChangeImages, Image, MAX_SCANNING_READ_COUNT, has_columns_of};
 use crate::history::{CommittedChange, History, TableVersions};
-use crate::key::create_row_key;
 use crate::key_filter::KeyFilter;
 use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
 use crate::rescan::{StatePair, has_equal_results};
-use crate::{
-    AccessPath, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, RowId, Snapshot, TableId,
-    TableSchema, Version,
-};
+use crate::{KeyRange, RowId, Snapshot, TableId, TableSchema, Version};
 
-/// With more reads of a table, the changes are sorted and searched instead of scanned.
-const MAX_SCANNING_READ_COUNT: usize = 8;
-
-/// The old or the new image of a changed row.
-struct Image<'a> {
-    change: &'a CommittedChange,
-    is_new: bool,
-    /// `None` if the reader's schema has other columns. The image then matches every filter.
-    row: Option<&'a Row>,
-    key: Key,
-}
-
-/// The images that have an entry in one tree.
-struct TreeImages<'a> {
-    path: AccessPath,
-    order: KeyOrder,
-    images: Vec<Image<'a>>,
-    is_sorted: bool,
-    /// The last change whose key cannot be computed.
-    unknown_key_version: Version,
-}
+const SCANNED_CHANGES_PER_STEP: usize = 8;
+/// Bounds the memory of [`TableReads::is_affected_by`].
+const MAX_KEPT_TREE_COUNT: usize = 4;
 
 /// The reads that a validation examines.
 #[derive(Clone, Copy)]
@@ -76,6 +53,7 @@ impl ReadSet {
     pub fn validate_reads(&mut self, validation: &Validation) -> SqlResult<bool> {
         let is_selected = validation.selection.is_table_selected;
         for table_reads in self.tables.iter_mut().filter(|reads| is_selected(reads.table.id)) {
+            count_steps(1)?;
             if !table_reads.validate_reads(
                 validation,
                 self.snapshot_version,
@@ -117,43 +95,48 @@ impl TableReads {
         self.convert_probed_rows(context)?;
         self.reads.iter_mut().for_each(|(_, read)| read.versions.follow_snapshot(snapshot_version));
         let table = &self.table;
-        let should_sort = self.reads.len() > MAX_SCANNING_READ_COUNT;
+        let has_few_reads = self.reads.len() <= MAX_SCANNING_READ_COUNT;
         let ranges = self.reads.iter().map(|(_, read)| (read.path, &read.range));
-        let key_filter = (!should_sort).then(|| KeyFilter::new(table, ranges)).flatten();
+        let key_filter = has_few_reads.then(|| KeyFilter::new(table, ranges)).flatten();
         let is_relevant = |change: &&Rc<CommittedChange>| {
             change.version <= last_version
                 && (change.affects_columns(&self.columns) || !has_columns_of(change, table))
                 && key_filter.as_ref().is_none_or(|filter| filter.may_match(change, context))
         };
         let unknown_rows_version = history.borrow().get_versions(table.id).unknown_rows;
+        let mut scanned_count = 0;
         let changes: Vec<_> = history
             .borrow()
             .list_changes(table.id, validated)
+            .inspect(|_| scanned_count += 1)
             .filter(is_relevant)
             .cloned()
             .collect();
         drop(key_filter);
+        count_steps(scanned_count / SCANNED_CHANGES_PER_STEP)?;
 
-        let mut trees = SmallVec::<[TreeImages; 2]>::new();
+        let mut images = ChangeImages::new(&changes);
         for (_, read) in &self.reads {
             count_steps(1)?;
             let versions = read.versions.validated + 1..=version.max(read.versions.observed);
             if versions.is_empty() || !selection.includes_read(read) {
                 continue;
             }
-            let index = trees.iter().position(|tree| tree.path == read.path).unwrap_or(trees.len());
-            if index == trees.len() {
-                trees.push(TreeImages::new(table, read.path, &changes, should_sort, context)?);
-            }
-            let unknown_version = unknown_rows_version.max(trees[index].unknown_key_version);
-            let mut images = trees[index].find_matches(read, versions, context);
+            let tree = images.open_tree(table, read.path, context)?;
+            let unknown_version = unknown_rows_version.max(tree.unknown_key_version);
             let is_valid = match &read.claim {
                 _ if unknown_version > read.versions.validated => {
                     self.rescan_read(read, validation)?
                 }
-                Some(claim) => claim.ignore_images(images.collect(), ignored_writers),
+                Some(claim) => {
+                    let matches = tree.find_matches(read, versions, usize::MAX, context)?;
+                    claim.ignore_images(matches, ignored_writers)
+                }
                 None => {
-                    let change = images.next().map(|image| image.change);
+                    let change = tree
+                        .find_matches(read, versions, 1, context)?
+                        .pop()
+                        .map(|image| image.change);
                     // A search could conflict with any other row next.
                     if !read.is_search
                         && let Some(update) =
@@ -211,16 +194,18 @@ impl TableReads {
         }
     }
 
-    /// Returns whether one of `changes`, which are those of this table, conflicts with a selected read.
+    /// Returns whether one of `images`, which are those of this table, conflicts with a selected read.
     pub fn is_affected_by(
         &self,
-        changes: &[Rc<CommittedChange>],
+        images: &mut ChangeImages,
         is_selected: fn(&Read) -> bool,
         context: &dyn Context,
     ) -> SqlResult<bool> {
+        images.limit_trees(MAX_KEPT_TREE_COUNT);
         for (_, read) in self.reads.iter().filter(|(_, read)| is_selected(read)) {
-            let tree = TreeImages::new(&self.table, read.path, changes, false, context)?;
-            if tree.find_matches(read, 0..=Version::MAX, context).next().is_some() {
+            count_steps(1)?;
+            let tree = images.open_tree(&self.table, read.path, context)?;
+            if !tree.find_matches(read, 0..=Version::MAX, 1, context)?.is_empty() {
                 return Ok(true);
             }
         }
@@ -240,6 +225,7 @@ impl TableReads {
         }
         let mut key_reads = Vec::new();
         for (number, row, versions) in &self.probed_rows {
+            count_steps(4)?;
             for path in self.table.list_unique_paths() {
                 if let Some(key) = self.table.compute_unique_key(path, row, context)? {
                     let columns = self.table.get_key_columns(path);
@@ -255,85 +241,11 @@ impl TableReads {
     }
 }
 
-impl<'a> TreeImages<'a> {
-    fn new(
-        table: &Arc<TableSchema>,
-        path: AccessPath,
-        changes: &'a [Rc<CommittedChange>],
-        is_sorted: bool,
-        context: &dyn Context,
-    ) -> SqlResult<Self> {
-        let (mut images, mut unknown_key_version) = (Vec::with_capacity(2 * changes.len()), 0);
-        for change in changes {
-            count_steps(1)?;
-            for (row, is_new) in [(&change.row.old_row, false), (&change.row.new_row, true)] {
-                let Some(row) = row else { continue };
-                let row = has_columns_of(change, table).then_some(row);
-                let key = match path {
-                    AccessPath::Table => Some(Some(create_row_key(change.row.row_id))),
-                    AccessPath::Index(number) => {
-                        row.and_then(|row| table.indexes[number].compute_key(row, context).ok())
-                    }
-                };
-                match key {
-                    Some(key) => images.extend(key.map(|key| Image { change, is_new, row, key })),
-                    None => unknown_key_version = change.version,
-                }
-            }
-        }
-        let order = KeyOrder::new(table, path);
-        if is_sorted {
-            images.sort_by(|left, right| order.compare_keys(&left.key, &right.key));
-        }
-        Ok(Self { path, order, images, is_sorted, unknown_key_version })
-    }
-
-    /// Returns the images of `versions` that can change the result of `read`.
-    fn find_matches(
-        &self,
-        read: &Read,
-        versions: RangeInclusive<Version>,
-        context: &dyn Context,
-    ) -> impl Iterator<Item = &Image<'a>> {
-        let locate_image = |image: &Image| self.order.locate_key(&image.key, &read.range);
-        let mut images = &self.images[..];
-        if self.is_sorted {
-            images = &images[images.partition_point(|image| locate_image(image).is_lt())..];
-            images = &images[..images.partition_point(|image| locate_image(image).is_eq())];
-        }
-        images.iter().filter(move |image| {
-            let matches_row = |row: &Row| {
-                let passes_filter =
-                    |filter: &Rc<dyn RowFilter>| match image.is_new && read.claim.is_some() {
-                        true => filter.matches_late_row(row, context).unwrap_or(true),
-                        false => filter.matches_row(row, context).unwrap_or(true),
-                    };
-                image.change.affects_columns(&read.columns)
-                    && read.filter.as_ref().is_none_or(passes_filter)
-            };
-            versions.contains(&image.change.version)
-                && locate_image(image).is_eq()
-                && !self.is_past_last_row(image, read)
-                && image.row.is_none_or(matches_row)
-        })
-    }
-
-    fn is_past_last_row(&self, image: &Image, read: &Read) -> bool {
-        let row_id = image.change.row.row_id;
-        let bound = match read.last_row {
-            Some((Direction::Forward, last_row_id)) if row_id > last_row_id => &read.range.end,
-            Some((Direction::Backward, last_row_id)) if row_id < last_row_id => &read.range.start,
-            _ => return false,
-        };
-        matches!(bound, Bound::Included(key) if self.order.compare_keys(&image.key, key).is_eq())
-    }
-}
-
 impl Claim {
     /// Returns whether the scan may ignore all of `images`, which match its range and its filter.
     fn ignore_images(
         &self,
-        mut images: Vec<&Image>,
+        mut images: SmallVec<[&Image; 1]>,
         ignored_writers: &mut Vec<Rc<Vec<TableReads>>>,
     ) -> bool {
         images.sort_by_key(|image| image.change.version);
@@ -378,9 +290,4 @@ fn is_rescan_sufficient(
     observed <= validated
         || table_versions.any_row <= observed.min(version)
         || (is_monotonic && observed <= version)
-}
-
-/// Returns whether the images of `change` have each column of `table` at the same index.
-fn has_columns_of(change: &CommittedChange, table: &Arc<TableSchema>) -> bool {
-    Arc::ptr_eq(&change.table, table) || change.table.columns.starts_with(&table.columns)
 }

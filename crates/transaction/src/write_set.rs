@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, SqlResult, Value};
+use celldb_sql_types::{Context, Cost, SqlResult, Value, count_steps, run_with_cost};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -23,6 +23,8 @@ use crate::{
 const WRITE_OVERHEAD_BYTES: usize = 256;
 /// The indexes are rebuilt once they have this many more undone writes than current ones.
 const MAX_EXCESS_UNDONE_COUNT: usize = 1024;
+/// The cost of adding a write to an index, in the steps of [`count_steps`].
+const STEPS_PER_ENTRY: usize = 4;
 
 /// Numbers the writes of a transaction. The number of an undone write is not used again.
 pub(crate) type WriteNumber = u64;
@@ -31,6 +33,7 @@ pub(crate) type SharedTableWrites = Rc<RefCell<TableWrites>>;
 
 #[derive(Clone, Default)]
 pub(crate) struct WriteSet {
+    /// In ascending order of their ids.
     tables: RefCell<SmallVec<[(TableId, SharedTableWrites); 4]>>,
     /// The state of the draft, which precedes the writes in `tables`.
     pub draft_snapshot: Option<Rc<dyn Snapshot>>,
@@ -40,13 +43,21 @@ pub(crate) struct WriteSet {
 
 impl WriteSet {
     pub fn find_table(&self, table_id: TableId) -> Option<SharedTableWrites> {
-        self.tables.borrow().iter().find(|(id, _)| *id == table_id).map(|(_, table)| table.clone())
+        let tables = self.tables.borrow();
+        tables
+            .binary_search_by_key(&table_id, |(id, _)| *id)
+            .ok()
+            .map(|index| tables[index].1.clone())
     }
 
     pub fn open_table(&self, table: &Arc<TableSchema>) -> SharedTableWrites {
         self.find_table(table.id).unwrap_or_else(|| {
             let writes = Rc::new(RefCell::new(TableWrites::new(table.clone())));
-            self.tables.borrow_mut().push((table.id, writes.clone()));
+            let tables = &mut *self.tables.borrow_mut();
+            tables.insert(
+                tables.partition_point(|(id, _)| *id < table.id),
+                (table.id, writes.clone()),
+            );
             writes
         })
     }
@@ -191,12 +202,16 @@ impl TableWrites {
         writes.take_while(move |write| write.number >= first_number)
     }
 
-    /// Returns the last write of each row, by ascending row id.
+    /// Returns the last write of each row, in no particular order.
+    pub fn iterate_final_writes(&self) -> impl Iterator<Item = &Write> {
+        self.last_indexes.values().map(|&index| &self.log[index].write)
+    }
+
+    /// Returns the last write of each row, by ascending row id. It may yield.
     pub fn list_final_writes(&self) -> Vec<&Write> {
-        let writes = self.last_indexes.values().map(|&index| &self.log[index].write);
-        let mut writes = Vec::from_iter(writes);
-        writes.sort_unstable_by_key(|write| write.row_id);
-        writes
+        let mut entries = Vec::from_iter(self.last_indexes.iter().map(|(&id, &index)| (id, index)));
+        run_with_cost(Cost::of_sort(entries.len(), Cost::of_bytes(2)), || entries.sort_unstable());
+        entries.into_iter().map(|(_, index)| &self.log[index].write).collect()
     }
 
     /// Must precede [`find_entry`](Self::find_entry) for writes that it has not covered yet.
@@ -209,6 +224,7 @@ impl TableWrites {
         let index = self.indexes.entry(table.get_index_id(path)).or_default();
         let order = KeyOrder::new(table, path);
         while let Some(LogEntry { write, .. }) = self.log.get(index.write_count) {
+            count_steps(STEPS_PER_ENTRY)?;
             if let Some(row) = &write.new_row
                 && let Some(key) = table.compute_key(path, write.row_id, row, context)?
             {
@@ -221,7 +237,7 @@ impl TableWrites {
     }
 
     /// Returns the first entry in `direction` strictly between `start` and `end`, among the row
-    /// versions that are current at `end_number`.
+    /// versions that are current at `end_number`. It may yield.
     pub fn find_entry(
         &self,
         table: &TableSchema,
@@ -233,6 +249,8 @@ impl TableWrites {
         let index = self.indexes.get(&table.get_index_id(path)).filter(|_| start < end)?;
         let entries = index.entries.range((Bound::Excluded(start), Bound::Excluded(end)));
         let mut entries = entries.filter_map(|(entry, numbers)| {
+            // A cancellation also fails the next call, which can report it.
+            count_steps(1).ok();
             let write = self.find_write(entry.get_row_id(), end_number)?;
             numbers.binary_search(&write.number).ok()?;
             Some((entry, write.new_row.as_ref()?))

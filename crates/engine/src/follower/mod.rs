@@ -5,8 +5,8 @@
 //! - FOLLOW-2: a follower's query has no effect, and reads nothing of its session but
 //!   [`QuerySettings`].
 //!
-//! A query that needs anything more, runs for long or fails is *declined*. The caller then runs it on
-//! the database, which FOLLOW-2 makes indistinguishable from one execution (I10).
+//! A query that needs anything more, runs for long, needs a worker or fails is *declined*. The caller
+//! then runs it on the database, which FOLLOW-2 makes indistinguishable from one execution (I10).
 
 mod host;
 mod source;
@@ -61,7 +61,9 @@ struct LocalSchema {
 impl Follower {
     pub fn new(id: DatabaseId, options: EngineOptions) -> Rc<Self> {
         let Engine(engine) = Engine::new(EngineOptions { page_cache_bytes: 0, ..options });
-        let tenant = Tenant::new(engine.scheduler.clone(), id, engine.memory.open_account());
+        let mut tenant = Tenant::new(engine.scheduler.clone(), id, engine.memory.open_account());
+        // No timeout and no limit of the database would apply to a job of this thread.
+        tenant.workers.iter_mut().for_each(|workers| workers.refuse_jobs(create_declined_error()));
         Rc::new(Self {
             tenant: Rc::new(tenant),
             transactions: Rc::new(TransactionManager::new(engine.options.escalation.limits)),

@@ -28,7 +28,7 @@ pub(super) struct ExtensionDamage {
 impl ExtensionDamage {
     /// Returns what remains after the commit of `catalog`, which logs all extension pages.
     pub fn follow_schema_change(&self, catalog: &Catalog) -> Option<Box<Self>> {
-        let state_ids = catalog.get_sequences().map(|sequence| sequence.state_id);
+        let state_ids = catalog.get_sequences_atomically().map(|sequence| sequence.state_id);
         let lost_state_ids =
             BTreeSet::from_iter(state_ids.filter(|id| self.lost_state_ids.contains(id)));
         (!lost_state_ids.is_empty())
@@ -74,7 +74,7 @@ impl Header {
     pub fn verify_sequences(&mut self, catalog: &Catalog) {
         let Some(mut damage) = self.damage.take() else { return };
         let duplicate_states = std::mem::take(&mut damage.duplicate_states);
-        for sequence in catalog.get_sequences() {
+        for sequence in catalog.get_sequences_atomically() {
             let Some(state) = self.sequences.get_mut(sequence.state_id) else {
                 tracing::error!(sequence = sequence.name, "the position of a sequence is lost");
                 damage.lost_state_ids.insert(sequence.state_id);

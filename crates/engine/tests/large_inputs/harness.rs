@@ -33,9 +33,10 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_millis(300);
 const ARGUMENT_ERROR_CLASSES: [&str; 4] = ["0A", "22", "42", "54"];
 const REPORTED_STATEMENT_COUNT: usize = 10;
 
+/// The tests inspect the threads of the whole process.
+pub static SERIAL_EXECUTION: Mutex<()> = Mutex::new(());
+
 pub fn run_test(test: impl FnOnce(&Fixture) + 'static) {
-    /// The tests inspect the threads of the whole process.
-    static SERIAL_EXECUTION: Mutex<()> = Mutex::new(());
     let _guard = SERIAL_EXECUTION.lock();
     let coroutine = run_coroutine(move || test(&Fixture::new()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();

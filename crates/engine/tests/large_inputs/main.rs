@@ -3,12 +3,14 @@
 mod harness;
 mod poll_time;
 mod samples;
+mod shapes;
 
 mod compilation;
+mod growth;
 mod registry;
 mod sorted_aggregates;
 mod statements;
 mod workers;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: growth::CountingAllocator = growth::CountingAllocator;

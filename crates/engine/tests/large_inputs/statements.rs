@@ -8,6 +8,16 @@ fn join_numbers(count: usize, separator: &str, format: impl Fn(usize) -> String)
 }
 
 #[test]
+fn sort_by_a_large_enum_yields() {
+    run_test(|fixture| {
+        let labels = join_numbers(4000, ", ", |index| format!("'category_{index}'"));
+        fixture.run(&format!("CREATE TYPE category AS ENUM ({labels})"));
+        let query = "SELECT ('category_' || g * 7919 % 4000)::category FROM generate_series(1, 4000) g ORDER BY 1";
+        fixture.check_statements([query.to_owned()], AllowedErrors::None);
+    });
+}
+
+#[test]
 fn syntax_yields_on_large_values() {
     run_test(|fixture| {
         create_samples(fixture);

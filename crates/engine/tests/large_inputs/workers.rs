@@ -1,10 +1,12 @@
 //! The answers of offloaded work, and what happens to work that cannot be stopped.
 
+use std::sync::mpsc::channel;
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
+use celldb_engine::follower::{Follower, QuerySettings, VersionSource};
 use celldb_engine::testing::MemoryLog;
-use celldb_engine::{Database, EngineOptions, find_job_database};
+use celldb_engine::{Database, EngineOptions, block_on, find_job_database};
 use celldb_protocol::DatabaseId;
 use celldb_sql_types::{SqlResult, SqlState, check_interrupt, offload, sql_error};
 use tokio::task::spawn_local;
@@ -63,6 +65,23 @@ fn large_statements_see_uncommitted_tables_and_are_not_expanded_exponentially() 
         let doubling = "(SELECT x + x AS x FROM ".repeat(40) + "numbers" + &") s".repeat(40);
         let expected = Vec::from_iter((0..500).map(|index| ((3i64 << 40) + 2 * index).to_string()));
         assert_eq!(fixture.run(&select_from(&doubling)), expected.join("|"));
+    });
+}
+
+#[test]
+fn follower_declines_a_query_that_needs_a_worker() {
+    run_test(|fixture| {
+        fixture.run("CREATE TABLE accounts (id int)");
+        let (version, _guard) = VersionSource::new(&fixture.database).share_head().unwrap();
+        let follower = Follower::new(DatabaseId(1), EngineOptions::default());
+        let settings =
+            QuerySettings { time_zone: Default::default(), search_path: Default::default() };
+        let (sender, receiver) = channel();
+        let query = follower
+            .open_version(version)
+            .run_query(settings, |_| offload(move || sender.send(())));
+        assert_eq!(block_on(spawn_local(query)).unwrap(), None);
+        assert!(receiver.recv().is_err(), "the job has run");
     });
 }
 

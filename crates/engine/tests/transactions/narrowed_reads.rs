@@ -104,3 +104,38 @@ fn comparison_with_a_subquery_or_a_stable_call_restricts_its_scan() {
     );
     check_commits("SELECT count(*) FROM cards WHERE 5 + (now() IS NULL)::int = owner_id", &cases);
 }
+
+/// Many searches of one range are validated through the equalities of their filters.
+#[test]
+fn each_of_many_searches_conflicts_only_with_its_own_rows() {
+    for (data_type, condition, stored) in [
+        ("int", "code = $n::bigint", "n"),
+        ("numeric", "$n.0 = code", "n + 0.000"),
+        ("float8", "code = $n - 50", "(50 - n) * -1.0::float8"),
+        ("varchar(9)", "code = 'a$n' AND code <> ''", "'a' || n"),
+        ("char(9)", "code = 'a$n '", "'a' || n"),
+        ("citext", "code = 'a$n'", "'A' || n"),
+        ("interval", "code = '$n days'", "n * interval '24 hours'"),
+        ("int", "code IN ($n, -1, -2, -3, -4, -5, -6, -7, -8, -9)", "n"),
+        ("int", "(code = $n OR code = -1)", "n"),
+    ] {
+        for (last_code, expected) in [(100, "COMMIT"), (3, "40001"), (50, "40001")] {
+            run_test(move |fixture| {
+                fixture.connect().run_all(&format!(
+                    "CREATE EXTENSION citext; CREATE TABLE items (shop int, code {data_type});
+                    CREATE INDEX ON items (shop)"
+                ));
+                let [reader] = fixture.begin("BEGIN");
+                for number in 1..=60 {
+                    let condition = condition.replace("$n", &number.to_string());
+                    reader.run_all(&format!("SELECT FROM items WHERE shop = 1 AND {condition}"));
+                }
+                fixture.connect().run_all(&format!(
+                    "INSERT INTO items SELECT 1, {stored}
+                    FROM (SELECT generate_series(200, 240) UNION SELECT {last_code}) AS codes (n)"
+                ));
+                assert_eq!(reader.commit_after("DELETE FROM accounts"), expected, "{condition}");
+            });
+        }
+    }
+}

@@ -109,13 +109,25 @@ impl Binder<'_> {
         left: &ast::Expr,
         right: &ast::Expr,
     ) -> SqlResult<Expr> {
+        self.bind_copied_binary(symbol, [(left, 1), (right, 1)])
+    }
+
+    /// Each operand has the `copy_count` of [`Binder::bind_copied_expr`].
+    fn bind_copied_binary(
+        &mut self,
+        symbol: &str,
+        [(left, left_count), (right, right_count)]: [(&ast::Expr, usize); 2],
+    ) -> SqlResult<Expr> {
         if let Some(test) = self.find_conflict_test(symbol, left, right) {
             return Ok(test);
         }
         if are_rows(left, right) {
             return self.bind_row_comparison(symbol, left, right);
         }
-        let operands = vec![self.bind_expr(left)?, self.bind_expr(right)?];
+        let operands = vec![
+            self.bind_copied_expr(left, left_count)?,
+            self.bind_copied_expr(right, right_count)?,
+        ];
         self.apply_operator(symbol, operands)
     }
 
@@ -259,9 +271,10 @@ impl Binder<'_> {
         };
         let mut ranges = Vec::new();
         for (low, high) in std::iter::once((low, high)).chain(is_symmetric.then_some((high, low))) {
+            let count = if is_symmetric && ranges.is_empty() { 2 } else { 1 };
             let bounds = vec![
-                self.bind_binary(above, operand, low)?,
-                self.bind_binary(below, operand, high)?,
+                self.bind_copied_binary(above, [(operand, 2 * count), (low, count)])?,
+                self.bind_copied_binary(below, [(operand, 1), (high, count)])?,
             ];
             ranges.push(connect(inner, bounds));
         }

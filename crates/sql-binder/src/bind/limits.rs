@@ -4,6 +4,7 @@
 //! is counted here.
 
 use celldb_quota::WorkingMemory;
+use celldb_sql_parser::ast;
 use celldb_sql_types::{SqlResult, count_steps, fail_statement, sql_error};
 
 use super::Binder;
@@ -25,6 +26,8 @@ pub(super) struct TreeSize {
     depth: usize,
     peak_depth: usize,
     node_count: usize,
+    /// How often the subtree that is being bound will be bound again, at least.
+    repetition_count: usize,
     memory: WorkingMemory,
 }
 
@@ -81,6 +84,22 @@ impl Binder<'_> {
         Ok((result, size))
     }
 
+    /// Binds `expr`, which the caller binds `copy_count` times from now on. It fails before the first
+    /// repetition if the copies would exceed the limit, so nested repetitions take no exponential time.
+    pub(super) fn bind_copied_expr(
+        &mut self,
+        expr: &ast::Expr,
+        copy_count: usize,
+    ) -> SqlResult<Expr> {
+        let TreeSize { repetition_count: outer_count, node_count, .. } = self.size;
+        let total_count = ((outer_count + 1) * copy_count).min(MAX_NODE_COUNT + 1);
+        self.size.repetition_count = total_count - 1;
+        let result = self.bind_expr(expr);
+        self.size.repetition_count = outer_count;
+        let bound = result?;
+        check_node_count(total_count * (self.size.node_count - node_count)).map(|()| bound)
+    }
+
     pub(super) fn count_subtree(&mut self, subtree: SubtreeSize) -> SqlResult<()> {
         self.size.peak_depth = self.size.peak_depth.max(self.size.depth + subtree.height);
         if self.size.peak_depth > MAX_DEPTH {
@@ -94,12 +113,7 @@ impl Binder<'_> {
 
     pub(super) fn count_nodes(&mut self, node_count: usize) -> SqlResult<()> {
         self.size.node_count += node_count;
-        if self.size.node_count > MAX_NODE_COUNT {
-            return Err(sql_error!(
-                STATEMENT_TOO_COMPLEX,
-                "the statement has more than {MAX_NODE_COUNT} elements, with its views and common tables"
-            ));
-        }
+        check_node_count(self.size.node_count)?;
         let byte_count = self.size.node_count * BYTES_PER_NODE;
         self.size.memory.resize(byte_count).inspect_err(fail_statement)?;
         count_steps(node_count * STEPS_PER_NODE)
@@ -111,6 +125,16 @@ impl Binder<'_> {
         self.count_nodes(node_count)?;
         Ok(expr.clone())
     }
+}
+
+fn check_node_count(node_count: usize) -> SqlResult<()> {
+    if node_count > MAX_NODE_COUNT {
+        return Err(sql_error!(
+            STATEMENT_TOO_COMPLEX,
+            "the statement has more than {MAX_NODE_COUNT} elements, with its views and common tables"
+        ));
+    }
+    Ok(())
 }
 
 pub(super) fn check_list_length(length: usize, clause: &str) -> SqlResult<()> {

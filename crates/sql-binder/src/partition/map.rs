@@ -4,11 +4,15 @@ use std::cmp::Ordering;
 
 use celldb_sql_catalog::{BoundValue, Catalog, Oid, PartitionBound, Table};
 use celldb_sql_parser::ast::PartitionStrategy;
-use celldb_sql_types::{Context, SqlResult, Type, Value, compare_values, count_steps};
+use celldb_sql_types::{
+    Context, SqlResult, Type, Value, compare_for_sort, compare_values, count_steps,
+};
 
 use super::hash::hash_key;
 use super::{get_key, list_key_types};
 use crate::CompileContext;
+
+const MOVED_RANGES_PER_STEP: usize = 16;
 
 /// Only the list of its strategy has elements.
 #[derive(Debug)]
@@ -79,6 +83,13 @@ impl PartitionMap {
                 map.add_partition(partition.id, &parent.bound, context)?;
             }
         }
+        let data_type = map.types[0];
+        map.values.sort_by(|(left, _), (right, _)| {
+            // A cancellation also fails the next check, which can report it.
+            count_steps(1).ok();
+            compare_for_sort(left, right, data_type, context)
+        });
+        map.remainders.sort_unstable();
         Ok(map)
     }
 
@@ -94,22 +105,20 @@ impl PartitionMap {
             PartitionBound::Range { ref lower, ref upper } => {
                 let (lower, upper) = (self.decode(lower, context)?, self.decode(upper, context)?);
                 let index = self.count_ranges_below(&lower, context)?;
+                count_steps((self.ranges.len() - index) / MOVED_RANGES_PER_STEP)?;
                 self.ranges.insert(index, RangeEntry { lower, upper, table_id });
             }
             PartitionBound::List(ref values) => {
                 for value in values {
+                    count_steps(1)?;
                     match value.decode(self.types[0], context)? {
                         Value::Null => self.null_id = Some(table_id),
-                        value => {
-                            let index = self.count_values_below(&value, false, context)?;
-                            self.values.insert(index, (value, table_id));
-                        }
+                        value => self.values.push((value, table_id)),
                     }
                 }
             }
             PartitionBound::Hash { modulus, remainder } => {
-                let index = self.remainders.partition_point(|entry| entry.0 < (modulus, remainder));
-                self.remainders.insert(index, ((modulus, remainder), table_id));
+                self.remainders.push(((modulus, remainder), table_id))
             }
         }
         Ok(())
@@ -238,7 +247,9 @@ impl PartitionMap {
                     Value::Null => Ok(self.null_id),
                     value => self.find_listed_value(&value, context),
                 };
-                values.iter().find_map(|value| find_owner(value).transpose()).transpose()
+                let mut owners =
+                    values.iter().map(|value| count_steps(8).and_then(|()| find_owner(value)));
+                owners.find_map(Result::transpose).transpose()
             }
             &PartitionBound::Hash { modulus, remainder } => {
                 let overlaps = |&&((other_modulus, other_remainder), _): &&((u32, u32), Oid)| {

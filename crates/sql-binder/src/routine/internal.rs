@@ -265,6 +265,7 @@ pub fn convert_value(
         }
         (oid @ Value::Int(_), ..) if is_string(source) => Ok(oid),
         (Value::Int(oid), ..) if is_object_name(source) && is_string(target) => {
+            count_steps(STEPS_PER_OBJECT_NAME)?;
             environment.record_catalog_query(&|| CatalogQuery::ObjectName(oid as u32, source));
             let name =
                 system_catalog::format_object_name(oid as u32, source, environment.get_catalog());

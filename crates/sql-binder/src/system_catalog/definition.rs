@@ -46,7 +46,10 @@ macro_rules! define_relation {
             get_rows: |$catalog, $host, _selection| {
                 $(let $selection = _selection;)?
                 let items = IntoIterator::into_iter($items);
-                items.map(|$item| Ok(vec![$(define_relation!(@value $($value)?)),+])).collect()
+                items.map(|$item| {
+                    let row = vec![$(define_relation!(@value $($value)?)),+];
+                    celldb_sql_types::count_steps(row.len()).map(|()| row)
+                }).collect()
             },
         }
     };

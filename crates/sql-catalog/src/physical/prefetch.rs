@@ -6,12 +6,13 @@ use celldb_btree::{
     Cursor, Direction, Field, Key as TreeKey, PageId, PageSource, Position, compare_record,
     find_missing_page, read_last_integer,
 };
-use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value, encode_storage};
+use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value, count_steps, encode_storage};
 use celldb_transaction::{AccessPath, Key, RowChange, TableSchema, Uniqueness};
 
 use super::index_entry::{IndexCodec, RowImage, list_key_orders};
 use super::row_codec::{Fields, borrow_fields, encode_slots};
 use super::term_entries::list_changed_terms;
+use super::writer::{STEPS_PER_TERM, count_index_steps};
 use super::{Directory, TreeSnapshot, TreeWriter};
 
 /// A descent that a statement is likely to make. No answer depends on it.
@@ -164,10 +165,12 @@ fn list_missing_pages(
         rows.map(|row| encode_slots(table, layout, row.unwrap_or_default(), context));
     let values = [old_values?, new_values?];
     let slots = values.each_ref().map(|values| borrow_fields(values));
+    count_index_steps(table)?;
     for index_number in index_numbers {
         let codec = IndexCodec::new(table, layout, index_number)?;
         if codec.index.get_term_source().is_some() {
             for term in list_changed_terms(codec.index, rows, context)?.concat() {
+                count_steps(STEPS_PER_TERM)?;
                 let entry = [Field::Integer(term), Field::Integer(row_id)];
                 page_ids
                     .extend(find_page(codec.layout.tree, TreeKey::Prefix(&entry, &codec.orders)));

@@ -1,6 +1,6 @@
 //! The entries of an inverted index.
 
-use celldb_sql_types::{Context, SqlResult, Term, Value};
+use celldb_sql_types::{Context, Cost, SqlResult, Term, Value, run_with_cost};
 use celldb_transaction::IndexSchema;
 
 /// Returns the terms that only the old one of `rows` has, and those that only the new one has.
@@ -22,7 +22,10 @@ pub(super) fn list_changed_terms(
     };
     let (old_terms, new_terms) = (list_terms(rows[0])?, list_terms(rows[1])?);
     let subtract = |terms: &[Term], others: &[Term]| {
-        terms.iter().copied().filter(|term| others.binary_search(term).is_err()).collect()
+        let is_missing = |term: &Term| others.binary_search(term).is_err();
+        run_with_cost(Cost::of_elements(terms.len()), || {
+            terms.iter().copied().filter(is_missing).collect()
+        })
     };
     Ok([subtract(&old_terms, &new_terms), subtract(&new_terms, &old_terms)])
 }

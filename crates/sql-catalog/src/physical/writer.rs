@@ -16,7 +16,7 @@ use super::{Directory, SystemTree};
 use crate::Oid;
 
 /// The cost of changing one entry of an inverted index, in the steps of [`count_steps`].
-const STEPS_PER_TERM: usize = 16;
+pub(super) const STEPS_PER_TERM: usize = 16;
 
 /// After an error, the caller must discard the pages that the call has changed.
 pub struct TreeWriter<P> {
@@ -209,6 +209,7 @@ impl<P: PageSink> RowWriter for TreeWriter<P> {
             old_row.as_deref().map(|values| RowImage { row_id, values, slots: &old_slots });
         let new_row =
             new_row.as_deref().map(|values| RowImage { row_id, values, slots: &new_slots });
+        count_index_steps(table)?;
         for index_number in 0..table.indexes.len() {
             let codec = IndexCodec::new(table, layout, index_number)?;
             if codec.index.get_term_source().is_some() {
@@ -248,6 +249,12 @@ impl<P: PageSink> RowWriter for TreeWriter<P> {
         }
         Ok(())
     }
+}
+
+/// Counts the work for one row of a table with many indexes. The row's own steps cover a few.
+pub(super) fn count_index_steps(table: &TableSchema) -> SqlResult<()> {
+    const UNCOUNTED_INDEX_COUNT: usize = 16;
+    count_steps(STEPS_PER_TERM * table.indexes.len().saturating_sub(UNCOUNTED_INDEX_COUNT))
 }
 
 /// Replaces the entries that the old one of `rows` has in an inverted index with those of the new one.

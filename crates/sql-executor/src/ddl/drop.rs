@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_sql_binder::TableLockMode;
 use celldb_sql_catalog::{Catalog, Composite, Dependency, Item, Object, Oid, Relation, Table};
 use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
-use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, count_steps, sql_error};
 use celldb_transaction::SchemaChange;
 
 use super::{SchemaEditor, create_wrong_kind_error};
@@ -17,6 +17,7 @@ impl SchemaEditor<'_> {
         }
         let mut items = Vec::new();
         for name in &definition.names {
+            count_steps(16)?;
             if definition.kind == ObjectKind::Schema && !definition.is_internal {
                 self.check_schema_owner(name)?;
             }
@@ -67,7 +68,11 @@ impl SchemaEditor<'_> {
         let items = self.extend_dropped_items(items, is_cascade)?;
         let all_items = find_dependents(&self.catalog, &items, |_| true);
         let automatic_items = find_dependents(&self.catalog, &items, |edge| edge.is_automatic);
-        let describe = |item: &Item| self.describe_item(*item);
+        let describe = |item: &Item| {
+            // A cancellation also fails the next check, which can report it.
+            count_steps(8).ok();
+            self.describe_item(*item)
+        };
         let cascaded_items: Vec<_> = all_items.difference(&automatic_items).map(describe).collect();
         if !is_cascade && !cascaded_items.is_empty() {
             let error = sql_error!(
@@ -80,12 +85,13 @@ impl SchemaEditor<'_> {
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
         // PostgreSQL would drop only the field.
+        let named_items = BTreeSet::from_iter(&items);
         let loses_field = |composite: &Composite| {
             let (item, schema) =
                 (Item::Object(composite.id), self.catalog.find_object_schema(composite.id));
             all_items.contains(&item)
-                && !items.contains(&item)
-                && schema.is_none_or(|schema| !items.contains(&Item::Object(schema.id)))
+                && !named_items.contains(&item)
+                && schema.is_none_or(|schema| !named_items.contains(&Item::Object(schema.id)))
         };
         let objects =
             all_items.iter().filter_map(|item| self.catalog.get_object(item.get_object_id()));
@@ -96,6 +102,7 @@ impl SchemaEditor<'_> {
             self.send_notice(format!("drop cascades to {description}"));
         }
         for &item in &all_items {
+            count_steps(16)?;
             if let Some(Object::Table(table)) = self.catalog.get_object(item.get_object_id()) {
                 self.open_dependent_table(table.id, TableLockMode::AccessExclusive)?;
             }

@@ -1,16 +1,18 @@
 //! `GRANT` and `REVOKE` of privileges, and `ALTER DEFAULT PRIVILEGES`.
 
 use celldb_sql_catalog::{
-    Acl, Catalog, ColumnId, DATABASE_ID, INFORMATION_SCHEMA_ID, Object, Oid, PUBLIC_ROLE_ID,
-    Relation, SYSTEM_SCHEMA_ID,
+    Acl, AclItem, Catalog, ColumnId, DATABASE_ID, INFORMATION_SCHEMA_ID, Object, Oid,
+    PUBLIC_ROLE_ID, Relation, SYSTEM_SCHEMA_ID,
 };
 use celldb_sql_parser::ast::{
     GrantTarget, ObjectClass, PrivilegeChange, Privileges, QualifiedName, RoleName,
 };
-use celldb_sql_types::{SqlError, SqlResult, check_interrupt, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, check_interrupt, count_steps, sql_error};
 
 use super::SchemaEditor;
 use crate::RaiseLevel;
+
+const SCANNED_ITEMS_PER_STEP: usize = 8;
 
 /// One change of one ACL.
 #[derive(Clone, Copy)]
@@ -24,23 +26,28 @@ struct AclChange<'a> {
 impl AclChange<'_> {
     fn apply_to(&self, acl: &mut Acl, grantee_ids: &[Oid], catalog: &Catalog) -> SqlResult<()> {
         let PrivilegeChange { is_grant, has_grant_option, is_cascade, .. } = *self.statement;
+        let Self { privileges, owner_id, grantor_id, .. } = *self;
+        if is_grant {
+            let grant_options = if has_grant_option { privileges } else { Privileges::NONE };
+            // Only a grant of options by another role than the owner depends on the previous grants.
+            let batch_size =
+                if has_grant_option && grantor_id != owner_id { 1 } else { usize::MAX };
+            for batch in grantee_ids.chunks(batch_size) {
+                count_steps(acl.get_items().len() + batch.len())?;
+                for &grantee_id in batch.iter().filter(|_| has_grant_option) {
+                    self.check_grant_option(acl, grantee_id, catalog)?;
+                }
+                let create_item =
+                    |&grantee_id| AclItem { grantee_id, grantor_id, privileges, grant_options };
+                acl.add_items(batch.iter().map(create_item));
+            }
+            return Ok(());
+        }
         for &grantee_id in grantee_ids {
-            let role_ids = (grantee_id, self.grantor_id);
-            if !is_grant {
-                let options = acl.remove_privileges(role_ids, self.privileges, has_grant_option);
-                revoke_dependent_grants(
-                    acl,
-                    (grantee_id, self.owner_id),
-                    options,
-                    is_cascade,
-                    catalog,
-                )?;
-                continue;
-            }
-            if has_grant_option {
-                self.check_grant_option(acl, grantee_id, catalog)?;
-            }
-            acl.add_privileges(role_ids, self.privileges, has_grant_option);
+            count_steps(1 + acl.get_items().len() / SCANNED_ITEMS_PER_STEP)?;
+            let options =
+                acl.remove_privileges((grantee_id, grantor_id), privileges, has_grant_option);
+            revoke_dependent_grants(acl, (grantee_id, owner_id), options, is_cascade, catalog)?;
         }
         Ok(())
     }
@@ -53,13 +60,14 @@ impl AclChange<'_> {
                 "grant options can only be granted to roles"
             ));
         }
+        if self.grantor_id == self.owner_id {
+            return Ok(());
+        }
         let get_options =
             |acl: &Acl| acl.sum_privileges(&catalog.list_inherited_roles(self.grantor_id)).1;
         let mut remainder = acl.clone();
-        revoke_all_grants(&mut remainder, (grantee_id, self.owner_id), catalog)?;
-        if self.grantor_id != self.owner_id
-            && (get_options(acl) - get_options(&remainder)).intersects(self.privileges)
-        {
+        revoke_all_grants(&mut remainder, |id| id == grantee_id, self.owner_id, catalog)?;
+        if (get_options(acl) - get_options(&remainder)).intersects(self.privileges) {
             return Err(sql_error!(
                 INVALID_GRANT_OPERATION,
                 "grant options cannot be granted back to your own grantor"
@@ -79,6 +87,10 @@ fn revoke_dependent_grants(
 ) -> SqlResult<()> {
     let mut losses = vec![(role_id, options)];
     while let Some((role_id, options)) = losses.pop() {
+        if options.is_empty() {
+            continue;
+        }
+        count_steps(acl.get_items().len())?;
         let role_ids = catalog.list_inherited_roles(role_id);
         if role_ids.contains(&owner_id) {
             continue;
@@ -94,6 +106,7 @@ fn revoke_dependent_grants(
                 )
                 .with_hint("Use CASCADE to revoke them too."));
             }
+            count_steps(acl.get_items().len() / SCANNED_ITEMS_PER_STEP)?;
             losses.push((
                 item.grantee_id,
                 acl.remove_privileges((item.grantee_id, role_id), options, false),
@@ -103,18 +116,17 @@ fn revoke_dependent_grants(
     Ok(())
 }
 
-/// Revokes all grants to the first of `role_ids`, and those that depend on them. The second is the owner.
+/// Revokes all grants to the roles that `is_revoked` accepts, and those that depend on them.
 pub(super) fn revoke_all_grants(
     acl: &mut Acl,
-    role_ids: (Oid, Oid),
+    is_revoked: impl Fn(Oid) -> bool,
+    owner_id: Oid,
     catalog: &Catalog,
 ) -> SqlResult<()> {
-    let mut options = Privileges::NONE;
-    for item in acl.get_items().to_vec().into_iter().filter(|item| item.grantee_id == role_ids.0) {
-        options |=
-            acl.remove_privileges((item.grantee_id, item.grantor_id), item.privileges, false);
-    }
-    revoke_dependent_grants(acl, role_ids, options, true, catalog)
+    count_steps(1 + acl.get_items().len())?;
+    acl.remove_grantees(is_revoked).into_iter().try_for_each(|(role_id, options)| {
+        revoke_dependent_grants(acl, (role_id, owner_id), options, true, catalog)
+    })
 }
 
 /// Returns `privilege`, or all `valid` ones for `None`.
@@ -391,7 +403,7 @@ impl SchemaEditor<'_> {
             .map(|schema_id| owner.default_acls.get(&(schema_id, class)));
         if general.or(specific).is_some() {
             let mut acl = general.cloned().unwrap_or_else(|| security.get_acl(class));
-            specific.into_iter().flat_map(Acl::get_items).for_each(|item| acl.add_item(*item));
+            acl.add_items(specific.into_iter().flat_map(Acl::get_items).copied());
             acl.sort_items();
             security.acl = Some(acl);
             self.edit_catalog().put_security(security);

@@ -12,11 +12,14 @@ use celldb_sql_catalog::{Bindings, Catalog, Item, Object, Oid, Relation, TEMPORA
 use celldb_sql_parser::ast::{
     self, AlterAction, ConstraintKind, Definition, Privileges, SecurityOption,
 };
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlResult, count_steps, sql_error};
 use celldb_transaction::{TableLock, TableLockMode};
 
 use super::SchemaEditor;
 use crate::environment::Environment;
+
+/// The cost of locking a table, in the steps of [`count_steps`].
+const STEPS_PER_LOCK: usize = 32;
 
 /// Returns the mode in which `definition` locks the existing relations that it changes.
 pub(super) fn select_mode(definition: &Definition) -> TableLockMode {
@@ -154,6 +157,7 @@ pub(crate) fn lock_tables_explicitly(
     environment: &Environment,
 ) -> SqlResult<()> {
     for &lock in locks {
+        count_steps(STEPS_PER_LOCK)?;
         if lock.mode != TableLockMode::AccessShare && !environment.host.is_owner() {
             return Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,
@@ -174,6 +178,7 @@ pub(crate) fn lock_tables_explicitly(
 
 impl SchemaEditor<'_> {
     pub(super) fn lock_table(&self, table_id: Oid, mode: TableLockMode) -> SqlResult<()> {
+        count_steps(STEPS_PER_LOCK)?;
         self.store.lock_table(TableLock { table_id, mode }, true).map(drop)
     }
 

@@ -340,6 +340,7 @@ impl<'a> SchemaEditor<'a> {
     }
 
     fn find_relation(&self, name: &QualifiedName) -> SqlResult<Option<Relation<'_>>> {
+        celldb_sql_types::count_steps(32)?;
         if system_catalog::find_relation(name)?.is_some() {
             return Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,

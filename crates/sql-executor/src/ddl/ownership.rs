@@ -1,14 +1,16 @@
 //! Changes of the owner and the security options of objects.
 
+use std::collections::BTreeSet;
+
 use celldb_sql_catalog::{
     Catalog, DATABASE_ID, DATABASE_OWNER_ROLE_ID, Item, OWNER_ROLE_ID, Object, Oid,
-    PUBLIC_SCHEMA_ID, Policy, Relation, parse_temporary_schema,
+    PUBLIC_SCHEMA_ID, Policy, Relation, Role, parse_temporary_schema,
 };
 use celldb_sql_parser::ast::{
     AlterAction, Definition, FunctionOption, ObjectKind, Privileges, RoleName, SecurityAction,
     SecurityOption,
 };
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, count_steps, sql_error};
 use celldb_transaction::TableLockMode;
 
 use super::SchemaEditor;
@@ -51,6 +53,7 @@ impl SchemaEditor<'_> {
             _ => {}
         }
         for id in self.catalog.list_changed_ids(previous) {
+            count_steps(16)?;
             self.update_object_security(id, previous)?;
         }
         Ok(())
@@ -79,7 +82,10 @@ impl SchemaEditor<'_> {
                 self.edit_catalog().put_security(security);
             }
             None if previous.get_object(id).is_some_and(|object| object.as_schema().is_some()) => {
-                for mut role in Vec::from_iter(self.catalog.list_roles().cloned()) {
+                let uses_schema = |role: &&Role| role.default_acls.keys().any(|key| key.0 == id);
+                for mut role in
+                    Vec::from_iter(self.catalog.list_roles().filter(uses_schema).cloned())
+                {
                     role.default_acls.retain(|&(schema_id, _), _| schema_id != id);
                     self.put_role(role);
                 }
@@ -216,9 +222,10 @@ impl SchemaEditor<'_> {
     }
 
     /// Returns the ids of `roles`, for which the current role must act, and of their objects.
-    fn list_owned_objects(&self, roles: &[RoleName]) -> SqlResult<(Vec<Oid>, Vec<Oid>)> {
-        let (catalog, mut role_ids) = (&self.catalog, Vec::new());
+    fn list_owned_objects(&self, roles: &[RoleName]) -> SqlResult<(BTreeSet<Oid>, Vec<Oid>)> {
+        let (catalog, mut role_ids) = (&self.catalog, BTreeSet::new());
         for name in roles {
+            count_steps(16)?;
             let role = self.resolve_role(name)?;
             if !catalog.has_privileges_of(catalog.get_role_id(), role.id) {
                 return Err(sql_error!(
@@ -226,7 +233,7 @@ impl SchemaEditor<'_> {
                     "permission denied for the objects of this role"
                 ));
             }
-            role_ids.push(role.id);
+            role_ids.insert(role.id);
         }
         let is_owned = |object: &&Object| {
             let is_temporary_schema = object
@@ -271,23 +278,23 @@ impl SchemaEditor<'_> {
             }
         }
         self.drop_items(object_ids.into_iter().map(Item::Object).collect(), is_cascade)?;
-        for &role_id in &role_ids {
-            for mut security in Vec::from_iter(self.catalog.list_securities().cloned()) {
-                let owner_id = security.owner_id;
-                for acl in security.list_acls_mut().filter(|_| owner_id != role_id) {
-                    revoke_all_grants(acl, (role_id, owner_id), &self.catalog)?;
-                }
-                self.edit_catalog().put_security(security);
+        let catalog = self.catalog.clone();
+        for security in catalog.list_securities() {
+            let (mut security, owner_id) = (security.clone(), security.owner_id);
+            for acl in security.list_acls_mut() {
+                let is_revoked = |id| id != owner_id && role_ids.contains(&id);
+                revoke_all_grants(acl, is_revoked, owner_id, &catalog)?;
             }
-            for mut role in Vec::from_iter(self.catalog.list_roles().cloned()) {
-                for acl in role.default_acls.values_mut() {
-                    revoke_all_grants(acl, (role_id, role.id), &self.catalog)?;
-                }
-                role.default_acls.retain(|&(schema_id, _), acl| {
-                    role.id != role_id && (schema_id == 0 || !acl.is_empty())
-                });
-                self.put_role(role);
+            self.edit_catalog().put_security(security);
+        }
+        for role in catalog.list_roles().filter(|role| !role.default_acls.is_empty()) {
+            let (mut role, is_named) = (role.clone(), role_ids.contains(&role.id));
+            for acl in role.default_acls.values_mut() {
+                revoke_all_grants(acl, |id| role_ids.contains(&id), role.id, &catalog)?;
             }
+            role.default_acls
+                .retain(|&(schema_id, _), acl| !is_named && (schema_id == 0 || !acl.is_empty()));
+            self.put_role(role);
         }
         Ok(())
     }

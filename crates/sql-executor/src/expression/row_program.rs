@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use celldb_sql_catalog::Catalog;
 use celldb_sql_planner::plan::{Callee, Scalar, ScalarKind, Slot};
-use celldb_sql_types::{Context, SqlError, SqlResult, Value};
+use celldb_sql_types::{Context, SqlError, SqlResult, Value, Volatility};
 use celldb_transaction::RowExpression;
+use rustc_hash::FxHashMap;
 
 use super::{Evaluation, ProgramBuilder, ProgramHost};
-use crate::registers::{RegisterLayout, RegisterMemory};
+use crate::registers::{RegisterFile, RegisterLayout, RegisterMemory};
 
 pub(crate) struct RowProgram {
     catalog: Arc<Catalog>,
@@ -19,7 +20,7 @@ pub(crate) struct RowProgram {
     evaluation: Evaluation,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum RowOperand {
     Column(usize),
     Constant(usize),
@@ -39,16 +40,57 @@ impl RowProgram {
         catalog: &Arc<Catalog>,
         mut locate_operand: impl FnMut(&Scalar) -> RowOperand,
     ) -> Self {
-        let mut operands = Vec::new();
+        let (mut operands, mut indexes) = (Vec::new(), FxHashMap::default());
         replace_operands(&mut scalar, &mut |scalar| {
             let operand = locate_operand(scalar);
-            let index = operands.iter().position(|&other| other == operand);
-            operands.extend(index.is_none().then_some(operand));
-            Slot(index.unwrap_or(operands.len() - 1) as u32)
+            let index = *indexes.entry(operand).or_insert_with(|| {
+                operands.push(operand);
+                operands.len() - 1
+            });
+            match operand {
+                RowOperand::Column(_) => ScalarKind::Slot(Slot(index as u32)),
+                RowOperand::Constant(_) | RowOperand::Argument(_) => ScalarKind::Parameter(index),
+            }
         });
-        let mut layout = RegisterLayout::new(operands.len());
-        let evaluation = ProgramBuilder::new(&mut layout, &[], None).finish_with_result(&scalar);
+        let (mut layout, mut hoisted_volatility) = (RegisterLayout::new(operands.len()), None);
+        for (index, operand) in operands.iter().enumerate() {
+            if !matches!(operand, RowOperand::Column(_)) {
+                layout.set_parameter(index, index);
+                hoisted_volatility = Some(Volatility::Immutable);
+            }
+        }
+        let builder = ProgramBuilder::new(&mut layout, &[], hoisted_volatility);
+        let evaluation = builder.finish_with_result(&scalar);
         Self { catalog: Arc::clone(catalog), operands, layout, evaluation }
+    }
+
+    /// Returns the registers for any number of calls of [`Self::evaluate_row`].
+    pub fn create_registers(&self, constants: &[Value], arguments: &[Value]) -> RegisterFile {
+        let mut registers = self.layout.create_constant_file();
+        for (register, operand) in registers.0.iter_mut().zip(&self.operands) {
+            match *operand {
+                RowOperand::Column(_) => {}
+                RowOperand::Constant(index) => register.assign(&constants[index]),
+                RowOperand::Argument(index) => register.assign(&arguments[index]),
+            }
+        }
+        registers
+    }
+
+    /// After an error, `registers` must not be used again.
+    pub fn evaluate_row<'r>(
+        &self,
+        row: &[Value],
+        registers: &'r mut RegisterFile,
+        context: &dyn Context,
+    ) -> SqlResult<&'r Value> {
+        for (register, operand) in registers.0.iter_mut().zip(&self.operands) {
+            if let RowOperand::Column(index) = *operand {
+                register.assign(&row[index]);
+            }
+        }
+        self.evaluation
+            .evaluate(&mut registers.0, &DetachedHost { catalog: &self.catalog, context })
     }
 
     pub fn evaluate_with(
@@ -58,26 +100,16 @@ impl RowProgram {
         arguments: &[Value],
         context: &dyn Context,
     ) -> SqlResult<Value> {
-        let mut registers = self.layout.create_file(&[]);
-        for (register, operand) in registers.0.iter_mut().zip(&self.operands) {
-            register.assign(match *operand {
-                RowOperand::Column(index) => &row[index],
-                RowOperand::Constant(index) => &constants[index],
-                RowOperand::Argument(index) => &arguments[index],
-            });
-        }
-        self.evaluation
-            .evaluate(&mut registers.0, &DetachedHost { catalog: &self.catalog, context })?;
+        let mut registers = self.create_registers(constants, arguments);
+        self.evaluate_row(row, &mut registers, context)?;
         Ok(registers.0.swap_remove(self.evaluation.result))
     }
 }
 
-fn replace_operands(scalar: &mut Scalar, get_slot: &mut dyn FnMut(&Scalar) -> Slot) {
+fn replace_operands(scalar: &mut Scalar, get_kind: &mut dyn FnMut(&Scalar) -> ScalarKind) {
     match scalar.kind {
-        ScalarKind::Slot(_) | ScalarKind::Parameter(_) => {
-            scalar.kind = ScalarKind::Slot(get_slot(scalar))
-        }
-        _ => scalar.visit_operands_mut(&mut |operand| replace_operands(operand, get_slot)),
+        ScalarKind::Slot(_) | ScalarKind::Parameter(_) => scalar.kind = get_kind(scalar),
+        _ => scalar.visit_operands_mut(&mut |operand| replace_operands(operand, get_kind)),
     }
 }
 

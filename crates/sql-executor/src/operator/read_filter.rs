@@ -1,31 +1,54 @@
 //! The part of a scan's filter with which its transaction tests later commits for conflicts.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_planner::plan::{Scalar, ScalarKind, Slot, TableScan};
-use celldb_sql_types::{Context, SqlResult, Value, Volatility};
-use celldb_transaction::RowFilter;
+use celldb_sql_planner::plan::{Comparison, Scalar, ScalarKind, Slot, TableScan};
+use celldb_sql_types::{Context, SqlResult, Type, Value, Volatility};
+use celldb_transaction::{ColumnEquality, RowFilter};
+use rustc_hash::FxHashMap;
 
 use super::filter_arguments::FilterArguments;
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 use crate::expression::{Program, RowOperand, RowProgram};
-use crate::registers::{Register, add_column};
+use crate::registers::{Register, RegisterFile};
+
+/// Validation builds an index of the changed rows for the column of each equality.
+const MAX_EQUALITY_COUNT: usize = 8;
 
 /// An immutable expression over a row of a scan, which can be evaluated after its statement.
 pub(super) struct ScanExpression {
-    program: Arc<RowProgram>,
+    code: Arc<ExpressionCode>,
     /// The parameters that it reads, and other values that are the same for each start of the scan.
     constants: Vec<Register>,
     /// The other slots that it reads.
     arguments: Vec<Register>,
 }
 
+struct ExpressionCode {
+    program: RowProgram,
+    /// Conjuncts of `program`: the index of a column, its type, and what it equals.
+    equalities: Vec<(usize, Type, EqualOperand)>,
+}
+
+enum EqualOperand {
+    Literal(Value),
+    Constant(usize),
+    Argument(usize),
+}
+
 pub(super) struct BoundExpression {
-    program: Arc<RowProgram>,
+    code: Arc<ExpressionCode>,
     constants: FilterArguments,
     arguments: FilterArguments,
+}
+
+/// Keeps the registers of `expression` between rows.
+struct SeriesFilter<'a> {
+    expression: &'a BoundExpression,
+    registers: Cell<Option<RegisterFile>>,
 }
 
 /// The comparisons with a stable expression or an uncorrelated subquery. They are bound after the first
@@ -61,18 +84,29 @@ impl ScanExpression {
         compiler: &mut Compiler,
     ) -> Self {
         let (mut constants, mut arguments) = (Vec::new(), Vec::new());
-        let program = RowProgram::new(scalar, compiler.catalog, |operand| {
+        let (catalog, mut operands) = (compiler.catalog, FxHashMap::default());
+        let mut locate_operand = |operand: &Scalar| {
             let slot = operand.as_slot();
             if let Some(&(index, _)) = scan.columns.iter().find(|column| Some(column.1) == slot) {
                 return RowOperand::Column(index);
             }
             let register = compiler.create_builder().add_value(operand);
-            match slot.is_none_or(|slot| constant_slots.contains(&slot)) {
-                true => RowOperand::Constant(add_column(&mut constants, register)),
-                false => RowOperand::Argument(add_column(&mut arguments, register)),
-            }
-        });
-        Self { program: Arc::new(program), constants, arguments }
+            *operands.entry(register).or_insert_with(|| {
+                if slot.is_none_or(|slot| constant_slots.contains(&slot)) {
+                    constants.push(register);
+                    RowOperand::Constant(constants.len() - 1)
+                } else {
+                    arguments.push(register);
+                    RowOperand::Argument(arguments.len() - 1)
+                }
+            })
+        };
+        let conjuncts = if let ScalarKind::And(all) = &scalar.kind { &all[..] } else { &[] };
+        let equalities =
+            conjuncts.iter().filter_map(|part| find_equality(part, &mut locate_operand));
+        let equalities = equalities.take(MAX_EQUALITY_COUNT).collect();
+        let program = RowProgram::new(scalar, catalog, locate_operand);
+        Self { code: Arc::new(ExpressionCode { program, equalities }), constants, arguments }
     }
 
     /// Returns `None` if no condition of `scan` is immutable.
@@ -94,14 +128,14 @@ impl ScanExpression {
         Some(BoundExpression {
             constants: copies.share_constants(registers, &self.constants)?,
             arguments: copies.copy_values(registers, &self.arguments)?,
-            program: Arc::clone(&self.program),
+            code: Arc::clone(&self.code),
         })
     }
 }
 
 impl BoundExpression {
     pub fn evaluate(&self, row: &[Value], context: &dyn Context) -> SqlResult<Value> {
-        self.program.evaluate_with(row, &self.constants, &self.arguments, context)
+        self.code.program.evaluate_with(row, &self.constants, &self.arguments, context)
     }
 }
 
@@ -109,6 +143,70 @@ impl RowFilter for BoundExpression {
     fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
         Ok(matches!(self.evaluate(row, context)?, Value::Bool(true)))
     }
+
+    fn list_equalities(&self) -> Vec<ColumnEquality<'_>> {
+        let equalities =
+            self.code.equalities.iter().map(|&(column_index, data_type, ref operand)| {
+                let value = match *operand {
+                    EqualOperand::Literal(ref value) => value,
+                    EqualOperand::Constant(index) => &self.constants[index],
+                    EqualOperand::Argument(index) => &self.arguments[index],
+                };
+                ColumnEquality { column_index, data_type, value }
+            });
+        equalities.collect()
+    }
+
+    fn begin_series(&self) -> Option<Rc<dyn RowFilter + '_>> {
+        Some(Rc::new(SeriesFilter { expression: self, registers: Cell::new(None) }))
+    }
+}
+
+impl RowFilter for SeriesFilter<'_> {
+    fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
+        let BoundExpression { code, constants, arguments } = self.expression;
+        let create_registers = || code.program.create_registers(constants, arguments);
+        let mut registers = self.registers.take().unwrap_or_else(create_registers);
+        let result = code.program.evaluate_row(row, &mut registers, context)?;
+        let is_match = matches!(result, Value::Bool(true));
+        self.registers.set(Some(registers));
+        Ok(is_match)
+    }
+}
+
+/// Returns the parts of `condition`, if it equates a column with a value that is the same for all rows.
+fn find_equality(
+    condition: &Scalar,
+    locate_operand: &mut impl FnMut(&Scalar) -> RowOperand,
+) -> Option<(usize, Type, EqualOperand)> {
+    let ScalarKind::Compare { operator: Comparison::Equal, left, right } = &condition.kind else {
+        return None;
+    };
+    let data_type = left.data_type;
+    let have_equal_hashes = match data_type {
+        Type::Array(_) | Type::Record | Type::Unknown => false,
+        Type::Text | Type::Varchar => matches!(right.data_type, Type::Text | Type::Varchar),
+        _ if data_type.is_integer() => right.data_type.is_integer(),
+        _ => right.data_type == data_type,
+    };
+    if !have_equal_hashes {
+        return None;
+    }
+    [(left, right), (right, left)].into_iter().find_map(|(column, other)| {
+        let RowOperand::Column(index) = column.as_slot().map(|_| locate_operand(column))? else {
+            return None;
+        };
+        let operand = match &other.kind {
+            ScalarKind::Constant(value) => EqualOperand::Literal(value.copy()),
+            ScalarKind::Slot(_) | ScalarKind::Parameter(_) => match locate_operand(other) {
+                RowOperand::Column(_) => return None,
+                RowOperand::Constant(index) => EqualOperand::Constant(index),
+                RowOperand::Argument(index) => EqualOperand::Argument(index),
+            },
+            _ => return None,
+        };
+        Some((index, data_type, operand))
+    })
 }
 
 impl LateConditions {
@@ -170,5 +268,13 @@ impl LateConditions {
 impl RowFilter for LateFilter {
     fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
         self.0.get().map_or(Ok(true), |condition| condition.matches_row(row, context))
+    }
+
+    fn list_equalities(&self) -> Vec<ColumnEquality<'_>> {
+        self.0.get().map(RowFilter::list_equalities).unwrap_or_default()
+    }
+
+    fn begin_series(&self) -> Option<Rc<dyn RowFilter + '_>> {
+        self.0.get()?.begin_series()
     }
 }

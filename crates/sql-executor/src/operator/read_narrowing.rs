@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use celldb_sql_planner::plan::{JoinKind, NodeKind, PlanNode, Scalar, ScalarKind, Slot, TableScan};
 use celldb_sql_types::{Context, SqlResult, Type, Value};
-use celldb_transaction::RowFilter;
+use celldb_transaction::{ColumnEquality, RowFilter};
 
 use super::read_filter::{BoundExpression, ScanExpression, is_detachable};
 use crate::compiler::Compiler;
@@ -60,7 +60,7 @@ struct KeyFilter {
     keys: Rc<OnceCell<Option<RelevantKeys>>>,
 }
 
-struct Conjunction(Rc<dyn RowFilter>, Rc<dyn RowFilter>);
+struct Conjunction<'a>(Rc<dyn RowFilter + 'a>, Rc<dyn RowFilter + 'a>);
 
 pub(super) fn add_condition(
     filter: Option<Rc<dyn RowFilter>>,
@@ -243,12 +243,22 @@ impl RowFilter for KeyFilter {
     }
 }
 
-impl RowFilter for Conjunction {
+impl RowFilter for Conjunction<'_> {
     fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
         Ok(self.0.matches_row(row, context)? && self.1.matches_row(row, context)?)
     }
 
     fn matches_late_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
         Ok(self.0.matches_late_row(row, context)? && self.1.matches_late_row(row, context)?)
+    }
+
+    fn list_equalities(&self) -> Vec<ColumnEquality<'_>> {
+        self.0.list_equalities().into_iter().chain(self.1.list_equalities()).collect()
+    }
+
+    fn begin_series(&self) -> Option<Rc<dyn RowFilter + '_>> {
+        let [first, second] =
+            [&self.0, &self.1].map(|part| part.begin_series().unwrap_or_else(|| part.clone()));
+        Some(Rc::new(Conjunction(first, second)))
     }
 }

@@ -104,13 +104,14 @@ impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<K
         if let Some(catalog) = entry.find_catalog()
             && generations.young_catalog_hashes.insert(catalog_hash)
         {
-            byte_count += BYTES_PER_CATALOG_OBJECT * catalog.get_objects().count();
+            byte_count += BYTES_PER_CATALOG_OBJECT * catalog.count_objects();
         }
         self.young_bytes.fetch_add(byte_count, Relaxed);
         generations.young.insert((catalog_hash, key), entry);
     }
 
-    /// Starts a new generation unless the young one has room for `added_bytes`.
+    /// Starts a new generation unless the young one has room for `added_bytes`. The caller must not
+    /// yield while it holds the lock.
     fn lock_generations(&self, added_bytes: usize) -> MutexGuard<'_, Generations<Key, Entry>> {
         // The cache is valid between any two of its operations, so a poisoned lock is usable.
         let mut generations = self.generations.lock().unwrap_or_else(PoisonError::into_inner);

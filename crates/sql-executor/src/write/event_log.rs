@@ -9,6 +9,7 @@ use celldb_sql_parser::ast::{Deferral, TriggerOperation};
 use celldb_sql_types::{SqlError, SqlResult, Value, count_steps};
 use celldb_transaction::RowId;
 
+use crate::registers::count_list_steps;
 use crate::rows::{RowSpool, SpoolReader, WorkSpace};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +115,7 @@ impl EventLog {
                 descriptions.push(description);
                 descriptions.len() - 1
             });
+        count_list_steps(descriptions.len())?;
         spool.push([&Value::Int(index as i64)])?;
         spool.push([&Value::Int(header.row_id)])?;
         old_values.chain(new_values).try_for_each(|value| spool.push([value]))?;

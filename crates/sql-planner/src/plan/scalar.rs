@@ -4,15 +4,24 @@ use std::sync::Arc;
 
 pub use celldb_sql_binder::routine::Callee;
 pub use celldb_sql_binder::tree::Comparison;
-use celldb_sql_types::{Type, Value, Volatility};
+use celldb_sql_types::{Type, Value, Volatility, count_steps};
 
 use super::Slot;
 
 /// A cast is a call. One that does not change the value only changes `data_type`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Debug, PartialEq)]
 pub struct Scalar {
     pub kind: ScalarKind,
     pub data_type: Type,
+}
+
+impl Clone for Scalar {
+    /// It may yield.
+    fn clone(&self) -> Self {
+        // A cancellation also fails the next check, which can report it.
+        count_steps(1).ok();
+        Self { kind: self.kind.clone(), data_type: self.data_type }
+    }
 }
 
 /// Operands are evaluated from left to right. Values are compared in the type of the left one.

@@ -2,14 +2,15 @@
 
 use std::rc::Rc;
 
-use celldb_sql_types::{Context, SqlResult};
+use celldb_sql_types::{Context, SqlResult, count_steps};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
+use crate::change_images::ChangeImages;
 use crate::command::CommittedState;
-use crate::history::CommittedChange;
-use crate::read_set::TableReads;
-use crate::write_set::{TableWrites, Write};
+use crate::history::{CommittedChange, History};
+use crate::read_set::{Read, TableReads};
+use crate::write_set::TableWrites;
 use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, TableId, TableSchema, Version};
 
 impl Transaction {
@@ -115,8 +116,12 @@ impl Transaction {
             let table_id = writes.borrow().table.id;
             self.adopt_newest_schema(table_id, context)?;
             let writes = writes.borrow();
-            let rows = writes.list_final_writes().into_iter().filter_map(Write::create_change);
-            changes.push(TableChanges { table: writes.table.clone(), rows: rows.collect() });
+            let mut rows = Vec::with_capacity(writes.get_row_count());
+            for write in writes.list_final_writes() {
+                count_steps(1)?;
+                rows.extend(write.create_change());
+            }
+            changes.push(TableChanges { table: writes.table.clone(), rows });
         }
         Ok(changes)
     }
@@ -125,19 +130,41 @@ impl Transaction {
     /// would have to come both before and after this one.
     fn check_ignored_writers(&self, context: &dyn Context) -> SqlResult<()> {
         let (reads, write_set) = (self.reads.borrow(), self.writes.borrow());
+        let mut reads_by_table = FxHashMap::<_, Vec<_>>::default();
         for table_reads in reads.ignored_writers.iter().flat_map(|reads| reads.iter()) {
-            let mut is_affected = write_set.find_draft_snapshot(table_reads.table.id).is_some();
-            if let Some(writes) = write_set.find_table(table_reads.table.id) {
-                let writes = writes.borrow();
-                let changes = create_history_changes(&writes, 0, Rc::default()).map(Rc::new);
-                is_affected |=
-                    table_reads.is_affected_by(&Vec::from_iter(changes), |_| true, context)?;
-            }
-            if is_affected {
+            reads_by_table.entry(table_reads.table.id).or_default().push(table_reads);
+        }
+        for (table_id, reads) in reads_by_table {
+            if write_set.find_draft_snapshot(table_id).is_some()
+                || self.affects_reads(table_id, reads, |_| true, context)?
+            {
                 return Err(self.create_conflict_error());
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a write to `table_id` conflicts with a selected one of `reads` of that table.
+    fn affects_reads(
+        &self,
+        table_id: TableId,
+        reads: Vec<&TableReads>,
+        is_selected: fn(&Read) -> bool,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        let Some(writes) = self.writes.borrow().find_table(table_id) else { return Ok(false) };
+        let mut changes = Vec::new();
+        for change in create_history_changes(&writes.borrow(), 0, Rc::default()) {
+            count_steps(2)?;
+            changes.push(Rc::new(change));
+        }
+        let mut images = ChangeImages::new(&changes);
+        for table_reads in reads {
+            if table_reads.is_affected_by(&mut images, is_selected, context)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fails a frozen transaction that searches and writes a table, if a later commit has done so too
@@ -185,7 +212,7 @@ impl Transaction {
         if !has_change {
             return Ok(false);
         }
-        let mut changes = FxHashMap::default();
+        let mut reads_by_table = FxHashMap::<_, Vec<_>>::default();
         for &table_id in table_ids {
             let writes = self.writes.borrow().find_table(table_id);
             if self.pinning.flushed_tables.borrow().contains_key(&table_id)
@@ -193,13 +220,9 @@ impl Transaction {
             {
                 return Ok(true);
             }
-            if let Some(writes) = writes {
-                let writes = writes.borrow();
-                let rows = create_history_changes(&writes, 0, Rc::default()).map(Rc::new);
-                changes.insert(table_id, Vec::from_iter(rows));
-            }
+            reads_by_table.extend(writes.map(|_| (table_id, Vec::new())));
         }
-        if changes.is_empty() {
+        if reads_by_table.is_empty() {
             return Ok(false);
         }
         let mut writers = Vec::new();
@@ -210,9 +233,10 @@ impl Transaction {
         }
         writers.dedup_by(|left, right| Rc::ptr_eq(left, right));
         for later_reads in writers.iter().flat_map(|reads| reads.iter()) {
-            if let Some(changes) = changes.get(&later_reads.table.id)
-                && later_reads.is_affected_by(changes, |read| read.is_search, context)?
-            {
+            reads_by_table.entry(later_reads.table.id).and_modify(|all| all.push(later_reads));
+        }
+        for (table_id, reads) in reads_by_table.into_iter().filter(|(_, all)| !all.is_empty()) {
+            if self.affects_reads(table_id, reads, |read| read.is_search, context)? {
                 return Ok(true);
             }
         }
@@ -248,9 +272,17 @@ impl Transaction {
                 && rows.table_id == writes.table.id
             {
                 rows.versions
-                    .extend(writes.list_final_writes().iter().map(|write| (write.row_id, version)));
+                    .extend(writes.iterate_final_writes().map(|write| (write.row_id, version)));
             }
             match writer_reads.clone() {
+                Some(_)
+                    if !History::can_keep(
+                        writes.get_row_count(),
+                        self.manager.limits.history_bytes,
+                    ) =>
+                {
+                    history.add_omitted_changes(writes.table.id, version, may_remove_key(&writes))
+                }
                 Some(reads) => create_history_changes(&writes, version, reads)
                     .for_each(|change| history.add_change(change)),
                 None => history.add_unknown_changes(writes.table.id, version),
@@ -265,12 +297,16 @@ impl Transaction {
     }
 }
 
+fn may_remove_key(writes: &TableWrites) -> bool {
+    writes.list_writes_from(0).any(|write| write.stored_row.is_some())
+}
+
 fn create_history_changes(
     writes: &TableWrites,
     version: Version,
     writer_reads: Rc<Vec<TableReads>>,
 ) -> impl Iterator<Item = CommittedChange> {
-    writes.list_final_writes().into_iter().filter_map(move |write| {
+    writes.iterate_final_writes().filter_map(move |write| {
         let images = write.stored_row.as_ref().zip(write.new_row.as_ref());
         Some(CommittedChange {
             version,

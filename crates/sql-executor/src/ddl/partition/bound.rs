@@ -1,13 +1,27 @@
 //! Computes the bound of a new partition, and checks the existing rows against bounds.
 
+use std::collections::BTreeSet;
+
 use celldb_sql_binder::partition::{PartitionMap, get_key, list_key_types};
 use celldb_sql_binder::schema_support::bind_column_value;
 use celldb_sql_catalog::{BoundValue, Column, Oid, PartitionBound, Table};
 use celldb_sql_parser::ast::{Expr, ExprKind, PartitionBoundDefinition, PartitionStrategy};
-use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, count_steps, sql_error};
 
 use crate::ddl::SchemaEditor;
 use crate::partition_router::PartitionRouter;
+
+/// Returns a key that is the same for equal values of one list.
+fn encode_listed_value(value: &BoundValue) -> Option<Vec<u8>> {
+    match value {
+        BoundValue::Minimum | BoundValue::Maximum | BoundValue::Null => None,
+        BoundValue::Integer(integer) => Some([&[0][..], &integer.to_le_bytes()].concat()),
+        // Adding zero turns -0.0 into 0.0.
+        BoundValue::Real(float) => Some([&[1][..], &(float + 0.0).to_le_bytes()].concat()),
+        BoundValue::Text(text) => Some([&[2], text.as_bytes()].concat()),
+        BoundValue::Blob(bytes) => Some([&[3], &bytes[..]].concat()),
+    }
+}
 
 impl SchemaEditor<'_> {
     /// Returns the bound of the partition `name`, unless it overlaps another partition of `parent`.
@@ -60,10 +74,11 @@ impl SchemaEditor<'_> {
                 "a hash-partitioned table may not have a default partition".to_owned()
             }
             (PartitionBoundDefinition::List(expressions), List) => {
-                let mut values = Vec::new();
+                let (mut values, mut keys) = (Vec::new(), BTreeSet::new());
                 for expression in expressions {
+                    count_steps(16)?;
                     let value = self.evaluate_bound_value(expression, types[0])?;
-                    values.extend((!values.contains(&value)).then_some(value));
+                    values.extend(keys.insert(encode_listed_value(&value)).then_some(value));
                 }
                 return Ok(PartitionBound::List(values));
             }
