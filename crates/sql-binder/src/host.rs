@@ -66,19 +66,20 @@ pub trait SessionHost {
     fn get_session_key(&self) -> u128;
     /// Implements `current_setting`; `None` means that no setting is called `name`.
     fn get_setting(&self, name: &str) -> Option<String>;
-    /// Returns the schemas that `setting`, a value of `search_path`, names in this session.
-    fn parse_search_path(&self, setting: &str) -> SearchPath {
-        SearchPath::new(
-            setting,
-            &self.get_user_name(),
-            self.get_session_key(),
-            self.get_session_roles(None),
-        )
+    /// Returns the schemas that `setting`, a value of `search_path`, names in this session, inside the
+    /// function of `definer`.
+    fn parse_search_path(&self, setting: &str, definer: Option<Definer>) -> SearchPath {
+        let roles = self.get_session_roles(definer);
+        let path = SearchPath::new(setting, &self.get_user_name(), self.get_session_key(), roles);
+        self.record_search_path(&path);
+        path
     }
     fn get_search_path(&self) -> SearchPath {
         self.get_setting("search_path")
-            .map_or_else(SearchPath::default, |setting| self.parse_search_path(&setting))
+            .map_or_else(SearchPath::default, |setting| self.parse_search_path(&setting, None))
     }
+    /// Records that the transaction looks names up through `path`.
+    fn record_search_path(&self, _path: &SearchPath) {}
     /// Returns the rows of `pg_settings`.
     fn describe_settings(&self) -> Vec<SettingDescription>;
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.

@@ -23,6 +23,7 @@ pub mod physical;
 mod policy;
 mod polymorphism;
 mod publication;
+mod reads;
 mod result_column;
 mod role;
 mod routine;
@@ -65,6 +66,8 @@ pub use publication::{
     Publication, PublicationMember, PublicationTarget, PublishedRelation, ReplicaIdentity,
     TableFill,
 };
+pub use reads::get_column_lookup_id;
+use reads::{Namespace, ReadLog};
 pub use result_column::ResultColumn;
 pub use role::{
     DATABASE_OWNER_ROLE_ID, INVALID_ROLE_ID, Membership, OWNER_ROLE_ID, PUBLIC_ROLE_ID,
@@ -78,7 +81,7 @@ pub use routine::{
 use schema::SchemaIndex;
 pub use schema::{
     BUILT_IN_SCHEMAS, PUBLIC_SCHEMA, SYSTEM_SCHEMA, Schema, TEMPORARY_SCHEMA,
-    format_temporary_schema, get_column_lookup_id, get_lookup_id, parse_temporary_schema,
+    format_temporary_schema, parse_temporary_schema,
 };
 pub use search_path::{SearchPath, split_schemas};
 pub use security::{
@@ -114,6 +117,8 @@ pub struct Catalog {
     role: CurrentRole,
     /// See [`Catalog::restrict_enum_labels`].
     restricted_enums: BTreeMap<Oid, EnumType>,
+    /// See [`Catalog::track_reads`].
+    read_log: Option<ReadLog>,
     next_id: Oid,
     hash: u128,
     /// The content is no longer what `hash` stands for.
@@ -133,6 +138,7 @@ impl Default for Catalog {
             search_path: [PUBLIC_SCHEMA.to_owned()].into(),
             role: CurrentRole::default(),
             restricted_enums,
+            read_log: None,
             next_id: FIRST_USER_OID,
             hash: 0,
             is_edited: false,

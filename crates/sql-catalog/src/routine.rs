@@ -305,6 +305,17 @@ impl Catalog {
 
     /// Returns the fields of the row type of the object `id`.
     pub fn get_row_columns(&self, id: Oid) -> Vec<ResultColumn> {
+        self.record_read(super::get_row_type_oid(id));
+        self.describe_columns(id)
+    }
+
+    /// Returns the field `name` of the row type of the object `id`. It does not read the other fields.
+    pub fn find_row_column(&self, id: Oid, name: &str) -> Option<ResultColumn> {
+        self.record_read(super::get_column_lookup_id(id, name));
+        self.describe_columns(id).into_iter().find(|column| column.name == name)
+    }
+
+    fn describe_columns(&self, id: Oid) -> Vec<ResultColumn> {
         match self.get_object(id) {
             Some(
                 Object::Table(Table { columns, .. })

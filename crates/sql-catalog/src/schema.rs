@@ -1,18 +1,15 @@
 //! Schemas, and the look-up and printing of names through a catalog's search path.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_types::{SqlResult, sql_error};
 use rpds::HashTrieMapSync;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Function, Object, ObjectKey, Oid, Relation};
+use super::{Catalog, Function, Namespace, Object, ObjectKey, Oid, Relation};
 use crate::search_path::SearchPath;
-use crate::storage::{FIRST_PASSWORD_ROW_ID, OBJECT_ID_LIMIT};
 
 pub const PUBLIC_SCHEMA: &str = "public";
 pub const SYSTEM_SCHEMA: &str = "pg_catalog";
@@ -37,21 +34,6 @@ pub fn format_temporary_schema(session_key: u128) -> String {
 /// The inverse of [`format_temporary_schema`].
 pub fn parse_temporary_schema(name: &str) -> Option<u128> {
     name.strip_prefix(TEMPORARY_SCHEMA)?.strip_prefix('_')?.parse().ok()
-}
-
-/// Returns an id that stands for a look-up of `name` in `schema`, and that no object has. Other
-/// names can have the same id.
-pub fn get_lookup_id(schema: &str, name: &str) -> Oid {
-    hash_lookup((schema, name))
-}
-
-/// Like [`get_lookup_id`], for a look-up of the column `name` in the relation `relation_id`.
-pub fn get_column_lookup_id(relation_id: Oid, name: &str) -> Oid {
-    hash_lookup((relation_id, name))
-}
-
-fn hash_lookup(key: impl Hash) -> Oid {
-    FIRST_PASSWORD_ROW_ID + FxBuildHasher.hash_one(key) as Oid % OBJECT_ID_LIMIT
 }
 
 #[derive(Clone, Debug, Default)]
@@ -197,10 +179,12 @@ impl Catalog {
         name: &QualifiedName,
     ) -> Option<&Object> {
         let (_, id) = ids.filter_map(|id| Some((self.find_search_index(id, name)?, id))).min()?;
+        self.record_read(id);
         self.get_object(id)
     }
 
     pub fn find_relation(&self, name: &QualifiedName) -> Option<Relation<'_>> {
+        self.record_lookup(Namespace::Relation, name);
         let has_relation = |object: &&Object| {
             object.get_relations().any(|relation| relation.get_name() == name.name)
         };
@@ -211,6 +195,7 @@ impl Catalog {
 
     /// Returns the object that defines the user's type `name`.
     pub fn find_type(&self, name: &QualifiedName) -> Option<&Object> {
+        self.record_lookup(Namespace::Type, name);
         let objects = self
             .find_named_objects(&name.name)
             .filter(|object| object.get_type_name() == Some(&name.name));
@@ -219,6 +204,7 @@ impl Catalog {
 
     /// Returns the overloads of `name`, without those that one in an earlier schema hides.
     pub fn find_functions(&self, name: &QualifiedName) -> Vec<&Function> {
+        self.record_lookup(Namespace::Function, name);
         let find_index = |function: &Function| {
             self.find_search_index(function.id, name)
                 .filter(|_| name.schema.is_some() || !self.is_temporary(function.id))

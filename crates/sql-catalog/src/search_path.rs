@@ -11,7 +11,7 @@ const USER_ALIAS: &str = "$user";
 
 /// Names of schemas, which need not exist, and the roles that decide which of them are usable. Without
 /// roles, the current role is the database's owner.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SearchPath(Arc<[String]>, pub Option<Arc<SessionRoles>>);
 
 impl Default for SearchPath {
@@ -40,6 +40,10 @@ impl SearchPath {
             _ => name,
         };
         Self(names.into_iter().map(expand_alias).collect(), roles.map(Arc::new))
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.0.iter().map(|name| size_of::<String>() + name.len()).sum()
     }
 }
 

@@ -25,6 +25,9 @@ pub trait Host: SessionHost {
     /// Replaces `stored` with `edited`. The change belongs to the row store's transaction and savepoints.
     fn save_catalog(&self, edited: &Catalog, stored: &Catalog) -> SqlResult<()>;
 
+    /// Records that the transaction depends on `ids`, a result of [`Catalog::list_read_ids`].
+    fn record_read_ids(&self, _ids: &[Oid]) {}
+
     /// Stores the password of a role, or removes it. The change belongs to the transaction.
     fn save_role_password(&self, role_id: Oid, password: Option<&str>) -> SqlResult<()>;
 

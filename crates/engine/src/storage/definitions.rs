@@ -8,35 +8,39 @@ use std::sync::Arc;
 use celldb_sql_binder::SessionHost;
 use celldb_sql_binder::system_catalog::RecordedQuery;
 use celldb_sql_catalog::{
-    Catalog, Column, Object, Oid, Role, get_column_lookup_id, get_lookup_id, get_row_type_oid,
+    Catalog, Column, Object, Oid, Role, SearchPath, Table, get_column_lookup_id, get_row_type_oid,
     parse_temporary_schema,
 };
-use celldb_sql_parser::ast::{QualifiedName, SecurityOption};
+use celldb_sql_parser::ast::SecurityOption;
 use celldb_transaction::{CatalogRead, ColumnSchema, UsedCode, UsedDefinitions};
+
+use crate::transaction::Lookups;
 
 /// Returns whether the same statements would read the same columns under the same policies, run the
 /// same code and find the same rows of the system catalogs in both `catalogs`.
 pub(crate) fn has_equal_definitions(
     catalogs: [&Catalog; 2],
     used: &UsedDefinitions,
+    lookups: &Lookups,
     host: &dyn SessionHost,
 ) -> bool {
-    let mut used_ids = BTreeSet::from_iter(used.object_ids.iter().copied());
+    let mut used_ids = BTreeSet::from_iter(used.object_ids.iter().chain(&lookups.ids).copied());
     used_ids.extend(used.tables.iter().map(|(id, _)| id).chain(&used.probed_table_ids));
     let changes = list_permanent_changes(catalogs);
-    let has_changed_role = changes.iter().any(|[old, _]| matches!(old, Some(Object::Role(_))));
-    let comparison = Comparison { catalogs, used, used_ids, has_changed_role };
+    let comparison = Comparison { catalogs, used, used_ids };
     let has_equal_results = |read: &CatalogRead| {
         let query = read.downcast_ref::<RecordedQuery>();
         query.is_some_and(|query| query.has_equal_results(catalogs, host))
     };
     changes.is_empty()
-        || (!changes.into_iter().any(|change| comparison.is_conflict(change))
+        || (!changes.iter().any(|&change| comparison.is_conflict(change))
             && !used.probed_table_ids.iter().any(|&id| has_new_constraint(catalogs, id))
             && used.tables.iter().all(|(id, columns)| has_equal_names(catalogs, *id, columns))
-            && used.object_ids.iter().all(|&id| has_equal_names(catalogs, id, &[]))
-            && !comparison.has_new_overload()
-            && !comparison.has_shadowed_relation(host)
+            && comparison.used_ids.iter().all(|&id| !has_moved(catalogs, id))
+            && comparison.used_ids.iter().all(|&id| has_equal_names(catalogs, id, &[]))
+            && lookups.get_search_paths().is_some_and(|paths| {
+                !paths.iter().any(|path| comparison.has_rebound_name(&changes, path))
+            })
             && has_equal_partitions(catalogs, used)
             && used.catalog_reads.as_ref().is_some_and(|reads| reads.iter().all(has_equal_results)))
 }
@@ -80,7 +84,6 @@ struct Comparison<'a> {
     catalogs: [&'a Catalog; 2],
     used: &'a UsedDefinitions,
     used_ids: BTreeSet<Oid>,
-    has_changed_role: bool,
 }
 
 impl Comparison<'_> {
@@ -91,7 +94,7 @@ impl Comparison<'_> {
         // A statement that has used a dropped type or extension has named it, or what went with it.
         let is_altered = old.is_some() && (new.is_some() || is_used);
         match object {
-            Object::View(_) => old.is_some() && self.used.code >= UsedCode::Views,
+            Object::View(_) => old.is_some() && (is_used || self.used.code >= UsedCode::Views),
             Object::Function(_) if old.is_some() => {
                 is_used || self.used.code >= UsedCode::ViewsAndFunctions
             }
@@ -101,6 +104,7 @@ impl Comparison<'_> {
             Object::Enum(old) if let Some(Object::Enum(new)) = new => {
                 let labels = new.definition.get_labels();
                 !old.definition.get_labels().iter().all(|label| labels.contains(label))
+                    || (is_used && old.definition.name != new.definition.name)
             }
             Object::Enum(_) | Object::Domain(_) | Object::Composite(_) | Object::Extension(_) => {
                 is_altered
@@ -139,80 +143,49 @@ impl Comparison<'_> {
                 new.is_none_or(|new| !has_equal_columns(&old.columns, &new.columns))
             }
             // The names, columns and partitions of the used relations are compared separately.
-            Object::Table(table) => new.and_then(Object::as_table).is_some_and(|new| {
-                let is_searched = |column: &&Column| {
-                    self.used_ids.contains(&get_column_lookup_id(new.id, &column.name))
-                };
-                let mut columns = new.columns.iter().filter(is_searched);
-                columns.any(|column| table.find_column(&column.name).is_none())
-            }),
+            Object::Table(table) => new
+                .and_then(Object::as_table)
+                .is_some_and(|new| self.has_changed_column([table, new])),
             Object::Sequence(_) | Object::Schema(_) => false,
             // They select the changes of a commit, and no result of a statement.
             Object::Publication(_) | Object::PublicationMember(_) => false,
         }
     }
 
-    /// Returns whether a call of a used function may resolve to one that its schemas have gained.
-    fn has_new_overload(&self) -> bool {
-        let [old, new] = self.catalogs;
-        let mut functions =
-            self.used_ids.iter().filter_map(|&id| old.get_object(id)?.as_function());
-        functions.any(|used| {
-            let namesakes = new.find_named_objects(&used.name).filter_map(Object::as_function);
-            let mut namesakes = namesakes.filter(|other| other.name == used.name);
-            namesakes.any(|other| {
-                let schema = new.get_schema_name(other.id);
-                self.has_moved(other.id)
-                    && !new.is_temporary(other.id)
-                    && (other.id == used.id
-                        || schema == old.get_schema_name(used.id)
-                        || self.used_ids.contains(&get_lookup_id(schema, &used.name))
-                        || self.may_have_joined_paths(schema))
-            })
-        })
+    /// Returns whether a column differs that a statement may have bound without reading its values.
+    fn has_changed_column(&self, [old, new]: [&Table; 2]) -> bool {
+        let describe = |table: &Table, name: &str| {
+            table.find_column(name).map(|column| (column.id, column.get_type()))
+        };
+        let is_changed =
+            |column: &Column| describe(old, &column.name) != describe(new, &column.name);
+        let is_searched =
+            |column: &&Column| self.used_ids.contains(&get_column_lookup_id(old.id, &column.name));
+        // The planner may have removed the scan, which alone tells the used columns.
+        let is_unread = || {
+            let ids = self.catalogs[0].list_subtree_ids(old.id);
+            !self.used.tables.iter().any(|(id, _)| ids.contains(id))
+        };
+        old.columns.iter().chain(&new.columns).filter(is_searched).any(is_changed)
+            || (self.used_ids.contains(&old.id)
+                && old.columns.iter().any(is_changed)
+                && is_unread())
     }
 
-    /// Returns whether the name of a used relation now finds another one, in an earlier schema of a
-    /// search path.
-    fn has_shadowed_relation(&self, host: &dyn SessionHost) -> bool {
-        let path = host.get_search_path();
+    /// Returns whether a look-up through `path` finds another relation or type, or a further overload.
+    fn has_rebound_name(&self, changes: &[[Option<&Object>; 2]], path: &SearchPath) -> bool {
         let [old, new] =
-            self.catalogs.map(|catalog| Arc::new(catalog.clone()).with_search_path(&path));
-        let mut relations =
-            self.used.object_ids.iter().filter_map(|&id| old.find_relation_by_id(id));
-        relations.any(|used| {
-            let name = QualifiedName::new(used.get_name());
-            let namesakes = new.find_named_objects(&name.name).flat_map(Object::get_relations);
-            let mut namesakes = namesakes
-                .filter(|other| other.get_name() == name.name && other.get_id() != used.get_id());
-            let is_found = |catalog: &Catalog, id| {
-                catalog.find_relation(&name).is_some_and(|found| found.get_id() == id)
-            };
-            namesakes.any(|other| {
-                let schema = new.get_schema_name(other.get_object_id());
-                // A look-up records only the schemas that existed, and that its role could use.
-                self.used_ids.contains(&get_lookup_id(schema, &name.name))
-                    || self.may_have_joined_paths(schema)
-                        && is_found(&old, used.get_id())
-                        && is_found(&new, other.get_id())
-            })
+            self.catalogs.map(|catalog| Arc::new(catalog.clone()).with_search_path(path));
+        let is_rebound = |object| new.has_rebound_name(&old, object, &self.used_ids);
+        // A path omits the schemas that do not exist, or that its role may not use.
+        if old.get_search_path() != new.get_search_path() {
+            return new.get_objects().any(is_rebound);
+        }
+        changes.iter().any(|versions| {
+            let mut moved_objects =
+                list_moved_ids(versions).into_iter().filter_map(|id| new.get_object(id));
+            versions[1].is_some_and(is_rebound) || moved_objects.any(is_rebound)
         })
-    }
-
-    /// Returns whether the object `id` is new in its schema.
-    fn has_moved(&self, id: Oid) -> bool {
-        let [old, new] = self
-            .catalogs
-            .map(|catalog| catalog.get_object(id).map(|_| catalog.get_schema_name(id)));
-        old != new
-    }
-
-    /// Returns whether a search path that names `schema` may have omitted it in the old catalog only.
-    fn may_have_joined_paths(&self, schema: &str) -> bool {
-        let [old, new] = self
-            .catalogs
-            .map(|catalog| catalog.find_schema_id(schema).map(|id| (id, catalog.get_security(id))));
-        old != new || self.has_changed_role
     }
 
     fn is_protected_and_used(&self, table_id: Oid) -> bool {
@@ -233,6 +206,25 @@ impl Comparison<'_> {
         };
         is_used && (old.options != new.options || old.owner_id != new.owner_id)
     }
+}
+
+/// Returns the members whose schema has another name, if `versions` are those of a schema.
+fn list_moved_ids(versions: &[Option<&Object>; 2]) -> Vec<Oid> {
+    match versions.map(|object| object.and_then(Object::as_schema)) {
+        [Some(old), Some(new)] if old.name == new.name => {
+            old.member_ids.symmetric_difference(&new.member_ids).copied().collect()
+        }
+        schemas => {
+            schemas.iter().flatten().flat_map(|schema| &schema.member_ids).copied().collect()
+        }
+    }
+}
+
+/// Returns whether the object `id` exists in both `catalogs`, in schemas of different names.
+fn has_moved(catalogs: [&Catalog; 2], id: Oid) -> bool {
+    let [old, new] =
+        catalogs.map(|catalog| catalog.get_object(id).map(|_| catalog.get_schema_name(id)));
+    old.zip(new).is_some_and(|(old, new)| old != new)
 }
 
 fn has_equal_names(catalogs: [&Catalog; 2], relation_id: Oid, columns: &[ColumnSchema]) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use celldb_protocol::PAGE_SIZE;
 use celldb_sql_binder::{ActivityHost, AdvisoryRequest, SessionHost, SettingDescription};
 use celldb_sql_catalog::physical::KeySearch;
-use celldb_sql_catalog::{Catalog, CatalogWriter, Oid, Sequence};
+use celldb_sql_catalog::{Catalog, CatalogWriter, Oid, SearchPath, Sequence};
 use celldb_sql_executor::{ExecutorState, Host, PageReads, PlanCache, RaiseLevel, create_context};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 use celldb_transaction::locks::Lock;
@@ -122,6 +122,12 @@ impl Host for TransactionContext {
         self.storage.save_catalog(edited, stored, self)
     }
 
+    fn record_read_ids(&self, ids: &[Oid]) {
+        if self.rows.records_reads() {
+            self.lookups.borrow_mut().add_ids(ids);
+        }
+    }
+
     fn save_role_password(&self, role_id: Oid, password: Option<&str>) -> SqlResult<()> {
         self.write_role_password(role_id, password)
     }
@@ -225,6 +231,12 @@ impl SessionHost for TransactionContext {
 
     fn get_setting(&self, name: &str) -> Option<String> {
         self.session.context.get_setting(name)
+    }
+
+    fn record_search_path(&self, path: &SearchPath) {
+        if self.rows.records_reads() {
+            self.lookups.borrow_mut().add_search_path(path);
+        }
     }
 
     fn describe_settings(&self) -> Vec<SettingDescription> {

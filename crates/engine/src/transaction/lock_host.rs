@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use celldb_sql_binder::SessionHost;
 use celldb_sql_types::SqlResult;
 use celldb_transaction::locks::{Lock, LockOwner, LockTarget, LockWaiter};
 use celldb_transaction::{Definitions, TransactionHost, UsedDefinitions};
@@ -72,7 +73,11 @@ impl TransactionHost for LockHost {
         if has_reads && transaction.rows.has_shared_increments() {
             return list_permanent_changes([old, new]).is_empty();
         }
-        has_equal_definitions([old, new], used, &*transaction)
+        // A statement that the engine's caller has compiled by itself has the session's path.
+        let path = transaction.get_search_path();
+        let mut lookups = transaction.lookups.borrow().clone();
+        lookups.add_search_path(&path);
+        has_equal_definitions([old, new], used, &lookups, &*transaction)
     }
 
     fn is_cache_warming_up(&self) -> bool {

@@ -12,6 +12,7 @@ mod feed_host;
 mod host;
 mod id_tracker;
 mod lock_host;
+mod lookups;
 mod output;
 mod plan_updater;
 mod portal;
@@ -26,7 +27,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_catalog::Catalog;
+use celldb_sql_binder::SessionHost;
+use celldb_sql_catalog::{Catalog, SearchPath};
 use celldb_sql_types::{SqlResult, Timestamp, sql_error};
 pub use celldb_transaction::Isolation;
 use celldb_transaction::RowStore;
@@ -39,6 +41,7 @@ use clock::Times;
 use effects::Effects;
 pub(crate) use id_tracker::IdTracker;
 use lock_host::LockHost;
+pub(crate) use lookups::Lookups;
 use plan_updater::PlanUpdater;
 pub use portal::Portal;
 pub(crate) use reservations::Contention;
@@ -71,6 +74,7 @@ pub(crate) struct TransactionContext {
     effects: RefCell<Effects>,
     /// Whether the running statement has functions, which may look up what another session has defined.
     may_run_functions: Cell<bool>,
+    lookups: RefCell<Lookups>,
     plan_updater: PlanUpdater,
     reservations: ReservationState,
     stall_limit: StallLimit,
@@ -102,6 +106,7 @@ impl TransactionContext {
             id: Cell::new(None),
             effects: RefCell::default(),
             may_run_functions: Cell::new(false),
+            lookups: RefCell::default(),
             plan_updater: PlanUpdater::default(),
             reservations: ReservationState::default(),
             stall_limit: StallLimit::default(),
@@ -221,6 +226,12 @@ impl Transaction {
             // The start of a statement moves to a newer catalog, if that is possible.
             false => context.run_statement(|| context.read_catalog()),
         }
+    }
+
+    /// Like [`get_catalog`](Self::get_catalog), for a statement that looks names up through `path`.
+    pub fn get_scoped_catalog(&mut self, path: &SearchPath) -> SqlResult<Arc<Catalog>> {
+        self.context.record_search_path(path);
+        Ok(self.get_catalog()?.with_search_path(path))
     }
 
     /// Follows an error in compiling a statement against `catalog`. Returns whether the transaction has

@@ -66,8 +66,8 @@ impl Session {
     }
 
     pub(super) fn get_catalog(&mut self) -> SqlResult<Arc<Catalog>> {
-        let catalog = self.block.access_tracked_state(&mut self.output.gate)?.get_catalog()?;
-        let catalog = catalog.with_search_path(&self.context.get_search_path());
+        let transaction = self.block.access_tracked_state(&mut self.output.gate)?;
+        let catalog = transaction.get_scoped_catalog(&self.context.get_search_path())?;
         self.track_temporary_objects(&catalog);
         Ok(catalog)
     }

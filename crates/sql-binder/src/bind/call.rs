@@ -127,7 +127,7 @@ impl Binder<'_> {
             matches!(types[..], [Type::Unknown | Type::Text | Type::Varchar | Type::Enum(_)])
                 && check_plain_call(call).is_ok()
                 && find_built_in_signature(&call.name.name, &types).is_none();
-        Some(Type::Enum(self.catalog.find_type(&call.name).filter(|_| is_cast)?.as_enum()?.id))
+        Some(Type::Enum(is_cast.then(|| self.catalog.find_type(&call.name))??.as_enum()?.id))
     }
 
     pub(super) fn bind_built_in_call(

@@ -268,7 +268,6 @@ impl Binder<'_> {
                     false => system_catalog::parse_stored_name(name, target, self.catalog)?,
                 };
                 self.findings.usage.object_ids.insert(oid);
-                self.record_object_lookup(oid);
                 Value::Int(oid.into())
             }
             ExprKind::Constant(_) if is_object_name(target) => return Ok(expr),

@@ -133,7 +133,6 @@ impl Binder<'_> {
         }
         let relation = self.catalog.resolve_relation(name)?;
         self.check_name_use(relation.get_object_id())?;
-        self.record_relation_lookup(name, relation);
         self.bind_user_relation(relation, name)
     }
 

@@ -1,10 +1,6 @@
-//! Records the schemas and relations in which a new object or column would change the meaning of a name.
+//! Records the relations in which a new column would change the meaning of a name.
 
-use celldb_sql_catalog::{
-    Oid, Relation, SYSTEM_SCHEMA, get_column_lookup_id, get_lookup_id, get_row_type_oid,
-    parse_temporary_schema,
-};
-use celldb_sql_parser::ast::QualifiedName;
+use celldb_sql_catalog::{Oid, get_column_lookup_id, get_row_type_oid};
 
 use super::Binder;
 use super::scope::Range;
@@ -46,46 +42,6 @@ impl Binder<'_> {
             } else {
                 self.findings.row_type_oids.insert(get_row_type_oid(relation_id));
             }
-        }
-    }
-
-    /// Follows the look-up of `name`, which has passed the schemas before that of `relation`.
-    pub(super) fn record_relation_lookup(&mut self, name: &QualifiedName, relation: Relation) {
-        let catalog = self.catalog;
-        let found_schema = catalog.get_schema_name(relation.get_object_id());
-        let schemas = catalog.get_search_path().iter().take_while(|schema| *schema != found_schema);
-        self.record_lookups(name, schemas);
-    }
-
-    /// Follows the look-up of `name`, for which each schema can have a better overload than `function_id`.
-    pub(super) fn record_function_lookup(&mut self, name: &QualifiedName, function_id: Oid) {
-        let catalog = self.catalog;
-        let found_schema = catalog.get_schema_name(function_id);
-        let schemas = catalog.get_search_path().iter().filter(|schema| *schema != found_schema);
-        self.record_lookups(name, schemas);
-    }
-
-    /// Follows a literal such as a `regclass`, which may have named the object `id` without its schema.
-    pub(super) fn record_object_lookup(&mut self, id: Oid) {
-        let catalog = self.catalog;
-        if let Some(relation) = catalog.find_relation_by_id(id) {
-            self.record_relation_lookup(&QualifiedName::new(relation.get_name()), relation);
-        } else if let Ok(function) = catalog.get_function(id) {
-            self.record_function_lookup(&QualifiedName::new(&function.name), id);
-        }
-    }
-
-    fn record_lookups<'s>(
-        &mut self,
-        name: &QualifiedName,
-        schemas: impl Iterator<Item = &'s String>,
-    ) {
-        if name.schema.is_none() {
-            let is_shared = |schema: &&String| {
-                *schema != SYSTEM_SCHEMA && parse_temporary_schema(schema).is_none()
-            };
-            let ids = schemas.filter(is_shared).map(|schema| get_lookup_id(schema, &name.name));
-            self.findings.lookup_ids.extend(ids);
         }
     }
 }

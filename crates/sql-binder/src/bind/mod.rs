@@ -133,8 +133,7 @@ pub struct Findings {
     pub tables: TableUse,
     /// The row types of the relations whose columns it uses through `*` or as a whole row.
     pub row_type_oids: BTreeSet<Oid>,
-    /// The [names](celldb_sql_catalog::get_lookup_id) that it has searched for in other schemas than
-    /// those of the objects that it has found, and the columns that it has searched for in relations
+    /// The [columns](celldb_sql_catalog::get_column_lookup_id) that it has searched for in relations
     /// that lack them.
     pub lookup_ids: BTreeSet<Oid>,
     pub locks_rows: bool,

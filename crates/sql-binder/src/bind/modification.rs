@@ -41,7 +41,6 @@ impl<'a> Binder<'a> {
         }
         let relation = self.catalog.resolve_relation(name)?;
         self.check_name_use(relation.get_object_id())?;
-        self.record_relation_lookup(name, relation);
         match relation {
             Relation::Table(Table { materialization: Some(_), .. }) => {
                 Err(sql_error!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\""))

@@ -294,7 +294,6 @@ impl<'a> Binder<'a> {
                 }
                 let mut candidate = candidates.swap_remove(index);
                 candidate.instantiate(call, &arguments, self)?;
-                self.record_function_lookup(&call.name, candidate.function.id);
                 self.findings.usage.has_converted_arguments |= candidate.types != types;
                 self.record_call(call.name.position, candidate.describe_call(&types));
                 self.create_user_call(call, candidate, arguments).map(Some)

@@ -192,6 +192,7 @@ impl Plan {
                 return Err(SqlError::internal("the session must execute this statement itself"));
             }
         };
+        let catalog = &Arc::new(catalog.track_reads());
         let mut binder =
             Binder::new(catalog, Parameters::new(declared_types).resolve_domains(catalog));
         if let Some(bindings) = &enum_literals {

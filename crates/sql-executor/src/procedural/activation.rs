@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::bind::Shape;
 use celldb_sql_catalog::{
-    Bindings, Catalog, Oid, ResultColumn, TypeArguments, TypeDescriptor, ValueType,
+    Bindings, Catalog, Oid, ResultColumn, SearchPath, TypeArguments, TypeDescriptor, ValueType,
 };
 use celldb_sql_parser::ast::procedural::{NamePriority, TransactionEnd};
 use celldb_sql_types::{SqlError, SqlResult, Value};
@@ -29,6 +29,10 @@ pub(super) struct Activation {
     pub catalog_version: CatalogVersion,
     /// The value of `SET search_path`.
     pub search_path: Option<Arc<str>>,
+    pub parsed_search_path: Option<SearchPath>,
+    /// The [reads](Catalog::list_read_ids) behind `declared_shapes` and the expressions of `prepared`,
+    /// in ascending order.
+    pub read_ids: Vec<Oid>,
     /// The trigger, if it has transition tables.
     pub trigger_id: Option<Oid>,
     /// The call cannot end the transaction.
@@ -101,6 +105,18 @@ impl DerefMut for Interpreter<'_> {
     }
 }
 
+impl Interpreter<'_> {
+    /// Records `ids` for this transaction, and for each that reuses the activation.
+    pub(super) fn record_read_ids(&mut self, ids: &[Oid]) {
+        self.caller.host.record_read_ids(ids);
+        for &id in ids {
+            if let Err(index) = self.read_ids.binary_search(&id) {
+                self.read_ids.insert(index, id);
+            }
+        }
+    }
+}
+
 /// Calls `run` with an interpreter from `create`, or from an earlier call with `key`. The variables that
 /// `create` declares are null.
 pub(super) fn run_call<'a, T>(
@@ -119,6 +135,8 @@ pub(super) fn run_call<'a, T>(
         Some(index) => idle.borrow_mut().remove(index),
         None => (key, Arc::clone(caller.catalog), create().activation),
     };
+    caller.host.record_read_ids(&activation.read_ids);
+    activation.parsed_search_path.iter().for_each(|path| caller.host.record_search_path(path));
     let mut interpreter = Interpreter { caller, activation };
     interpreter.catalog_version = caller.catalog_version;
     let result = state.enter_call(|| run(&mut interpreter))?;

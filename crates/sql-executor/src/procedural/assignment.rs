@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use celldb_sql_parser::ast::TypeName;
 use celldb_sql_parser::ast::procedural::{Declaration, DeclaredType, Target};
-use celldb_sql_parser::ast::{QualifiedName, TypeName};
 use celldb_sql_types::{
     CastContext, Category, SqlError, SqlResult, Type, Value, apply_typmod, find_cast, format_text,
     sql_error,
@@ -15,7 +15,7 @@ use crate::ResultColumn;
 use celldb_sql_binder::bind::{Shape, Variable};
 use celldb_sql_binder::routine::internal::{convert_value, into_field_values, is_object_name};
 use celldb_sql_binder::routine::row_input::parse_rows;
-use celldb_sql_catalog::{Oid, TypeDescriptor, ValueType, get_row_type_oid};
+use celldb_sql_catalog::{Catalog, TypeDescriptor, ValueType, get_row_type_oid};
 
 impl Interpreter<'_> {
     pub(super) fn declare_variable(&mut self, declaration: &Declaration) -> SqlResult<()> {
@@ -60,11 +60,22 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn resolve_shape(
-        &self,
+        &mut self,
         declared_type: &DeclaredType,
         default_type: TypeDescriptor,
     ) -> SqlResult<Shape> {
-        let catalog = self.get_catalog();
+        let catalog = self.get_catalog().track_reads();
+        let shape = self.resolve_shape_in_catalog(declared_type, default_type, &catalog);
+        self.record_read_ids(&catalog.list_read_ids());
+        shape
+    }
+
+    fn resolve_shape_in_catalog(
+        &self,
+        declared_type: &DeclaredType,
+        default_type: TypeDescriptor,
+        catalog: &Catalog,
+    ) -> SqlResult<Shape> {
         if let DeclaredType::Named(TypeName { name, .. })
         | DeclaredType::Row(name)
         | DeclaredType::Copied { table: Some(name), .. } = declared_type
@@ -83,14 +94,13 @@ impl Interpreter<'_> {
                 }
             },
             DeclaredType::Row(table) => {
-                Shape::from_relation(self.resolve_relation_id(table)?, catalog)
+                Shape::from_relation(catalog.resolve_relation(table)?.get_id(), catalog)
             }
             DeclaredType::Copied { table: Some(table), name } => {
-                let columns = catalog.get_row_columns(self.resolve_relation_id(table)?);
-                let column =
-                    columns.iter().find(|column| column.name == *name).ok_or_else(|| {
-                        sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
-                    })?;
+                let relation_id = catalog.resolve_relation(table)?.get_id();
+                let column = catalog.find_row_column(relation_id, name).ok_or_else(|| {
+                    sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
+                })?;
                 match catalog.find_composite(column.get_type()) {
                     Some(composite) => Shape::from_relation(composite.id, catalog),
                     None => Shape::Scalar(column.get_type()),
@@ -112,10 +122,6 @@ impl Interpreter<'_> {
         self.frame.variables.iter().find(is_changed).map_or(Ok(()), |Variable { name, .. }| {
             Err(SqlError::unsupported(format!("changing the row type of the variable \"{name}\"")))
         })
-    }
-
-    fn resolve_relation_id(&self, name: &QualifiedName) -> SqlResult<Oid> {
-        Ok(self.get_catalog().resolve_relation(name)?.get_id())
     }
 
     /// Applies the assignment cast from `source`, or else converts `value` through its text. Then

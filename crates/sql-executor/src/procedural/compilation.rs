@@ -28,6 +28,8 @@ pub(crate) struct Compiled {
     pub statement: DataStatement,
     /// The only output of a query that needs no operator and no command.
     pub expression: Option<CompiledExpressions>,
+    /// The [reads](Catalog::list_read_ids) behind `expression`.
+    read_ids: Vec<Oid>,
     pub columns: Arc<[ResultColumn]>,
     pub tables: TableUse,
     pub locks_rows: bool,
@@ -120,7 +122,7 @@ impl Interpreter<'_> {
         variables: &[Variable],
         bindings: Option<&Arc<Bindings>>,
     ) -> SqlResult<Compiled> {
-        let catalog = self.get_catalog();
+        let catalog = &Arc::new(self.get_catalog().track_reads());
         let mut binder = Binder::new(catalog, Parameters::new(parameter_types));
         binder.bindings = bindings.cloned().unwrap_or_default();
         binder.trigger_id = self.trigger_id;
@@ -153,6 +155,7 @@ impl Interpreter<'_> {
             procedure_id: binder.findings.procedure_id,
             columns: bound.main.get_columns().into(),
             statement: DataStatement::new(bound, &binder, catalog)?,
+            read_ids: catalog.list_read_ids(),
             tables: binder.findings.tables,
             search_path: Arc::clone(catalog.get_search_path()),
         })
@@ -207,6 +210,9 @@ impl Interpreter<'_> {
                 registers: None,
             },
         };
+        if prepared.compiled.expression.is_some() {
+            self.record_read_ids(&prepared.compiled.read_ids);
+        }
         self.prepared[index] = Some(prepared);
         Ok(())
     }

@@ -144,6 +144,8 @@ impl<'a> Interpreter<'a> {
             new_catalog: None,
             catalog_version: caller.catalog_version,
             search_path: None,
+            parsed_search_path: None,
+            read_ids: Vec::new(),
             trigger_id: None,
             is_atomic: true,
             is_in_subtransaction: false,
@@ -174,13 +176,17 @@ impl<'a> Interpreter<'a> {
 
     /// Applies the attributes of `function`. `context_id` completes its [`BodyKey`].
     fn from_attributes(caller: &'a Environment<'a>, function: &Function, context_id: Oid) -> Self {
+        let definer = caller.state.procedural.settings.definer.get();
         let search_path =
-            function.find_search_path().map(|setting| caller.host.parse_search_path(setting));
+            function.find_search_path().map(|text| caller.host.parse_search_path(text, definer));
         let mut interpreter =
             Self::new(caller, &function.body.tree, Some((function.id, context_id)));
         interpreter.search_path = function.find_search_path().map(Into::into);
-        interpreter.new_catalog =
-            search_path.and_then(|path| caller.catalog.apply_search_path(&path)).map(Arc::new);
+        interpreter.new_catalog = search_path
+            .as_ref()
+            .and_then(|path| caller.catalog.apply_search_path(path))
+            .map(Arc::new);
+        interpreter.parsed_search_path = search_path;
         interpreter.is_volatile = function.volatility == Volatility::Volatile;
         interpreter.bindings = function.body.bindings.clone();
         interpreter.returns_set = function.returns_set;

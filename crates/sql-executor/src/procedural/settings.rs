@@ -50,17 +50,10 @@ impl SettingState {
     }
 
     pub fn get_search_path(&self, host: &dyn Host) -> SearchPath {
-        if let Some(definer) = self.definer.get() {
-            return SearchPath::new(
-                &self.get_setting(host, SEARCH_PATH).unwrap_or_default(),
-                &host.get_user_name(),
-                host.get_session_key(),
-                host.get_session_roles(Some(definer)),
-            );
-        }
-        match &*self.search_path.borrow() {
-            Some(value) => host.parse_search_path(value),
-            None => host.get_search_path(),
+        match self.get_setting(host, SEARCH_PATH) {
+            Some(setting) => host.parse_search_path(&setting, self.definer.get()),
+            None if self.definer.get().is_some() => host.parse_search_path("", self.definer.get()),
+            None => SearchPath::default(),
         }
     }
 

@@ -80,7 +80,7 @@ pub(crate) struct SuspendedQuery {
 }
 
 impl DataStatement {
-    /// `binder` has bound `tree`.
+    /// `binder` has bound `tree` against `catalog`, which [tracks its reads](Catalog::track_reads).
     pub fn new(tree: tree::Statement, binder: &Binder, catalog: &Arc<Catalog>) -> SqlResult<Self> {
         let findings = &binder.findings;
         let table_locks = tree
@@ -127,6 +127,13 @@ impl DataStatement {
             approved_hash: Mutex::default(),
             tree,
         })
+    }
+
+    /// Returns the reads of the catalog so far that `used_ids` lacks.
+    fn list_further_read_ids(&self) -> Vec<Oid> {
+        let mut ids = self.catalog.list_read_ids();
+        ids.retain(|id| self.used_ids.binary_search(id).is_err());
+        ids
     }
 
     /// Returns whether the statement itself writes, as opposed to a function that it calls.

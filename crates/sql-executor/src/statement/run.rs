@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use celldb_quota::WorkingMemory;
-use celldb_sql_catalog::Catalog;
+use celldb_sql_catalog::{Catalog, Oid};
 use celldb_sql_planner::plan::{NodeKind, PhysicalPlan, PlanNode, Scalar, ScalarKind, WriteAction};
 use celldb_sql_types::{SqlResult, Value, Volatility};
 use celldb_transaction::{Command, CommandKind};
@@ -26,6 +26,8 @@ pub(crate) struct CompiledPlan {
     result: ResultRow,
     command_kind: CommandKind,
     sharing_test: Option<SharingTest>,
+    /// The [reads](Catalog::list_read_ids) of binding and planning, which binds inlined functions.
+    read_ids: Vec<Oid>,
 }
 
 /// Gathers the result columns in consecutive registers.
@@ -95,6 +97,7 @@ impl CompiledPlan {
             shared: compiler.finish()?,
             result,
             command_kind,
+            read_ids: statement.list_further_read_ids(),
         })
     }
 }
@@ -175,6 +178,7 @@ impl<'p> PlanRun<'p> {
             None => Some(begin_command()?),
         };
         environment.store.record_used_objects(&statement.used_ids);
+        environment.host.record_read_ids(&plan.read_ids);
         statement.check_newest_privileges(environment)?;
         Ok(Self {
             plan,

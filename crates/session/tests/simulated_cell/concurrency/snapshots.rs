@@ -156,6 +156,60 @@ fn a_writer_conflicts_with_ddl_that_binds_its_query_differently() {
 }
 
 #[test]
+fn a_writer_conflicts_with_ddl_that_changes_what_its_compilation_has_read() {
+    let setup = "CREATE SCHEMA early; CREATE VIEW totals AS TABLE audit;
+        CREATE FUNCTION get_fee(amount numeric) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE FUNCTION get_inlined() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT get_fee(1)';
+        CREATE FUNCTION get_own() RETURNS int LANGUAGE sql SET search_path = late, public
+            AS 'SELECT balance FROM savings';
+        CREATE FUNCTION get_row() RETURNS text LANGUAGE plpgsql
+            AS 'DECLARE saving savings%ROWTYPE; BEGIN RETURN saving::text; END';
+        CREATE FUNCTION get_type() RETURNS text LANGUAGE plpgsql
+            AS 'DECLARE amount savings.balance%TYPE; BEGIN RETURN pg_typeof(amount); END';
+        CREATE FUNCTION get_absolute() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN RETURN abs(''1''); END'";
+    const ADD_COLUMN: &str = "ALTER TABLE savings ADD note text DEFAULT 'new'";
+    const CHANGE_TYPE: &str = "ALTER TABLE savings ALTER balance TYPE bigint";
+    const SHADOW: &str = "CREATE SCHEMA late; CREATE TABLE late.savings (balance int)";
+    const OVERLOAD: &str = "CREATE FUNCTION abs(text) RETURNS int RETURN 2";
+    for (query, definition, expected) in [
+        ("SELECT (NULL::savings).*", ADD_COLUMN, "40001"),
+        ("SELECT (saving).* FROM savings saving", ADD_COLUMN, "40001"),
+        ("SELECT ROW(1)::savings::text", ADD_COLUMN, "40001"),
+        ("SELECT * FROM json_populate_record(NULL::savings, '{}')", ADD_COLUMN, "40001"),
+        ("SELECT (NULL::savings).*", "ALTER TABLE audit ADD note text", "COMMIT"),
+        ("SELECT NULL::savings IS NULL", "ALTER TABLE savings RENAME TO old", "40001"),
+        (
+            "SELECT (NULL::totals).*",
+            "CREATE OR REPLACE VIEW totals AS SELECT *, 1 FROM audit",
+            "40001",
+        ),
+        ("SELECT pg_typeof(sum(balance)) FROM savings WHERE false", CHANGE_TYPE, "40001"),
+        ("SELECT get_row()", ADD_COLUMN, "40001"),
+        ("SELECT get_type()", CHANGE_TYPE, "40001"),
+        ("SELECT get_type()", ADD_COLUMN, "COMMIT"),
+        ("SELECT 'open'::status", "CREATE TYPE early.status AS ENUM ('due')", "40001"),
+        ("SELECT 'open'::status", "CREATE FUNCTION status(int) RETURNS int RETURN 2", "COMMIT"),
+        ("SELECT abs('1')", OVERLOAD, "40001"),
+        ("SELECT get_absolute()", OVERLOAD, "40001"),
+        ("SELECT pg_catalog.abs('1')", OVERLOAD, "COMMIT"),
+        ("SELECT get_inlined()", "CREATE FUNCTION get_fee(int) RETURNS int RETURN 2", "40001"),
+        ("SELECT get_own()", SHADOW, "40001"),
+        ("SET search_path = late, public; TABLE savings; RESET search_path", SHADOW, "40001"),
+        ("SET search_path = public, late; TABLE savings", SHADOW, "COMMIT"),
+        ("TABLE savings", SHADOW, "COMMIT"),
+        ("TABLE savings", "ALTER ROLE staff CREATEROLE", "COMMIT"),
+    ] {
+        let path = "SET search_path = early, public";
+        // The second transaction reuses the plans and the activations of the first.
+        for earlier in ["", &format!("BEGIN; {query}; ROLLBACK;")] {
+            let begin = format!("{path}; COMMIT; {earlier} BEGIN; {query}");
+            check_steps(setup, &[&begin, definition, WRITE_AND_COMMIT], expected);
+        }
+    }
+}
+
+#[test]
 fn a_writer_conflicts_with_a_new_column_that_rebinds_a_name() {
     let setup = "CREATE TABLE notes (note text); INSERT INTO notes VALUES ('old');
         CREATE TABLE items (id int, spare text); INSERT INTO items VALUES (1, 'new');

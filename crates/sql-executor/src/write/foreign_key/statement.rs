@@ -104,11 +104,11 @@ impl Reference<'_> {
 
     fn compile_statement(self, purpose: Purpose) -> SqlResult<DataStatement> {
         let (text, mut catalog) =
-            (self.format_statement(purpose)?, Arc::clone(self.environment.catalog));
+            (self.format_statement(purpose)?, self.environment.catalog.track_reads());
         if !catalog.is_unrestricted() {
-            Arc::make_mut(&mut catalog).set_table_exemption(true);
+            catalog.set_table_exemption(true);
         }
-        let catalog = &catalog;
+        let catalog = &Arc::new(catalog);
         let mut binder =
             Binder::new(catalog, Parameters::new(&self.list_parameter_types(purpose)?));
         let tree = binder.bind_statement(&parse_statements(&text)?[0].statement)?;
