@@ -8,8 +8,8 @@
 
 **Fix.** One pass binds any printed definition again, and rewrites its comparisons of `citext` to `OPERATOR(public.=)`. `BETWEEN`, `IS DISTINCT FROM` and `CASE`, which cannot name an operator, get `lower()` around their operands. So do the `citext` fields of compared row constructors. `min` and `max` get the extension's schema. `NULLIF` becomes a `CASE`, which evaluates its first operand twice. `array_remove` would not, but celldb could not load it for `citext`.
 
-**Open.** `JOIN USING`, and the comparison of a row with a subquery, are still printed as written; `db export` sets a path and is exact for them. `USING` would have to become `ON`, which changes the columns that the join merges.
+**Joins and subqueries** were first left out. If a query has `USING` on `citext`, all its joins now get `ON`, and each reference to a merged column becomes that side's column or a `COALESCE`. Printing fails with 0A000 if a `*` or a shadowed alias prevents that. A subquery that is compared with a row is wrapped in one that applies `lower()`.
 
 **Rejected.** `lower()` everywhere would keep the copy from using its indexes.
 
-**Test.** The case `citext` of `tests/migration/check_role_answers.py`.
+**Test.** The case `citext` of `tests/migration/check_role_answers.py`, and `prints_joins_and_subqueries_of_citext_for_an_empty_search_path`.

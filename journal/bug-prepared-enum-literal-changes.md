@@ -12,7 +12,7 @@
 
 **Cost.** The first preparation of a named statement with an enum literal binds it twice, and the reply to its Parse repeats its text.
 
-**Limit.** The saved statement has no copy of its tables. If one changes, and the statement does not run before the next takeover, it keeps the old value.
+**A gap in the fix.** If a table changed and the statement did not run before the next takeover, it kept the old value. The comment now also has the ids of the statement's objects, and a hash of their columns and of the search path. One comparison of that hash decides for a live plan and for a saved text. After a schema change of its table, such a statement sends its text to the gateway once more.
 
 **Test.** `a_prepared_enum_literal_keeps_its_value_after_a_takeover` and `a_reader_thread_does_not_change_a_prepared_enum_literal`.
 

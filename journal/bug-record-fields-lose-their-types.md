@@ -22,4 +22,4 @@ A sort or a hash table cannot return an error, so there the comparator fails the
 
 **A second bug of the fix.** Its independent tester (a model) upgraded a database with a partial index whose predicate compared nested `citext` fields. The entries followed the old comparison, so the index returned a row even after its deletion. The expressions of an index now keep that comparison, which also keeps a downgrade safe. Where it may differ from a query's, the planner does not match the index, and a new unique one is refused. Rebuilding on opening was rejected, because no definition records the release that built it. `keeps_the_record_comparisons_of_indexes` shows it.
 
-**Open.** A unique index that an earlier release has built on such records still admits keys that differ only in case or padding. Its entries are in byte order, so enforcing it needs a scan for each write, or a rebuild that existing duplicates can fail.
+**Old unique indexes.** One that an earlier release had built on such records still admitted keys that differ only in case or padding, because its entries are in byte order. A write now also checks it like an exclusion constraint: it locks the leading keys that have exact entries, and compares the rows that share them by their types. With no such leading key, each write of the key scans the index, and those writers queue. A rebuild was rejected, because existing duplicates can fail it and an undo would need the old entries. `ON CONFLICT DO UPDATE` finds only an equal entry, and otherwise gets 23505. A predicate or a key that itself compares records keeps its old result. `enforces_an_old_unique_index_on_records_with_citext` shows the fix.

@@ -8,6 +8,10 @@
 
 **Fix.** That change is undone, because a stale index is worse than the difference. `jsonb` has no repeated keys.
 
-**Open.** PostgreSQL's rule needs a second function for new definitions, and a record of which one a definition uses. `small_answers_differ.py` shows the difference.
+**Second fix.** There are two variants of these functions. An expression of a table has the old one, and so does a statement on a table whose index or partition key follows a path, so that it still matches that expression. Every other statement has PostgreSQL's answer.
 
-**Test.** `json_path_follows_only_the_last_repeated_key`.
+**Rejected.** A mark on each new definition, with the new rule. A new partition's index would differ from its old parent's, so queries would stop using one of them, and each step of DDL that stores an expression again would have to rebuild its index.
+
+**Open.** Those tables keep the difference.
+
+**Tests.** `json_path_of_an_indexed_table_follows_only_the_last_repeated_key`, and the section `repeated json keys` of `uncommon_statements.sql`.

@@ -20,6 +20,6 @@ The old comparison treats a `numeric` and an `integer` field as equal, which is 
 
 **Limits.** A function body in a string is bound at each call, so its comparison of such fields gets 42804, as in PostgreSQL. So does an old definition whose field types are known only when it runs. A new view that compares a table's row with a constructor gets the old comparison, instead of 42804, if `ALTER COLUMN ... TYPE` later makes their fields differ.
 
-**Open.** Another independent tester (a model) created such a view after the upgrade, and then undid the upgrade. 84ff84c6 binds it with one column, so it returns other rows or fails. Refusing such definitions until `finish-upgrade` needs the format version in the binder. `undo_changes_new_view.py` shows it.
+**A bug of the fix.** Such a view changed when [the upgrade was undone](bug-undo-changes-new-definitions.md).
 
 **Tests.** The fixture `84ff84c6` of `tests/migration/check_upgrade.py`, `prints_an_equivalent_view_over_an_unexpanded_array_of_rows`, and the section `arrays of rows` of `function_edge_cases.sql`.

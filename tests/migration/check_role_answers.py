@@ -126,12 +126,21 @@ CASES = {
     "citext": Case(
         f"""{NOTES} CREATE VIEW tests (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x) AS
             SELECT {CITEXT_TESTS} FROM notes; GRANT SELECT ON tests TO PUBLIC;
+        CREATE VIEW matches AS SELECT label, (label, 1) IN (SELECT label, 1 FROM labels) AS is_listed,
+            (1, label) = (SELECT 1, label FROM labels) AS is_equal FROM notes FULL JOIN labels USING (label);
+        GRANT SELECT ON matches TO PUBLIC;
         CREATE FUNCTION is_hidden(label citext, other citext) RETURNS bool RETURN label = 'secret' AND $2 = 'open';
         CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE check_violation; END';
         CREATE TRIGGER refuse BEFORE INSERT ON labels FOR EACH ROW WHEN (NEW.label = 'secret')
             EXECUTE FUNCTION refuse();
         ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY hide ON notes USING (label <> 'secret')""",
-        ["TABLE notes", "TABLE tests", "SELECT is_hidden('SECRET', 'OPEN')", "INSERT INTO labels VALUES ('SECRET')"],
+        [
+            "TABLE notes",
+            "TABLE tests",
+            "TABLE matches ORDER BY 1",
+            "SELECT is_hidden('SECRET', 'OPEN')",
+            "INSERT INTO labels VALUES ('SECRET')",
+        ],
     ),
 }
 

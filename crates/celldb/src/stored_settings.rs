@@ -6,6 +6,8 @@ use crate::access_statements::quote_with_dollars;
 use crate::definition_text::{UserAlias, format_path_as_list};
 
 pub const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
+/// The schema that `"$user"` stands for in the paths of a celldb database's owner.
+pub const USER_SCHEMA_SETTING: &str = "celldb.user_schema";
 /// An expression for the name of the role that runs the statements.
 pub const OWNER_NAME: &str = "session_user::text";
 

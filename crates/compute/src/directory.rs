@@ -52,6 +52,7 @@ impl Drop for Suspension {
 
 impl Directory {
     pub fn new(engine: Engine, client: Rc<LogClient>, max_log_bytes_per_second: u64) -> Self {
+        engine.set_format_version(client.get_map().format_version);
         Self {
             engine,
             client,
@@ -137,7 +138,9 @@ impl Directory {
         }
     }
 
-    pub fn close_deleted_databases(&self, map: &CellMap) {
+    /// Adopts the format version of the new `map`, and closes the databases that it has deleted.
+    pub fn apply_map(&self, map: &CellMap) {
+        self.engine.set_format_version(map.format_version);
         let mut deleted_databases = Vec::new();
         for open_group in self.groups.borrow_mut().values_mut() {
             deleted_databases

@@ -74,7 +74,7 @@ impl Driver {
                 event = self.page_channel.1.recv() => self.handle_event(event, Message::Transfer),
                 () = self.client.wait_for_output() => {}
                 map = self.maps.wait_for_new_map() => {
-                    self.directory.close_deleted_databases(&map);
+                    self.directory.apply_map(&map);
                     self.client.borrow_owner().update_map(map);
                     self.sessions.end_revoked_sessions();
                 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_protocol::{DatabaseId, PAGE_SIZE};
+use celldb_protocol::{DatabaseId, FormatVersion, PAGE_SIZE};
 use celldb_quota::{Pool, Refusal};
 use celldb_sql_executor::{ExecutorState, PlanCache, WorkLimits, WorkSpace};
 use celldb_sql_types::SqlState;
@@ -134,6 +134,8 @@ pub(crate) struct EngineState {
     pub transaction_slots: Pool,
     pub memory: Pool,
     pub scheduler: Rc<Scheduler>,
+    /// The active version of the cell.
+    pub format_version: Cell<FormatVersion>,
     pub commit_count: Cell<u64>,
     pub repeated_commit_count: Cell<u64>,
 }
@@ -165,9 +167,15 @@ impl Engine {
             memory: create_memory_pool(options.working_memory_bytes),
             scheduler: Rc::new(Scheduler::new(options.time_slice)),
             options,
+            format_version: Cell::new(FormatVersion::NEWEST),
             commit_count: Cell::new(0),
             repeated_commit_count: Cell::new(0),
         }))
+    }
+
+    /// Limits what the databases store to what the releases with `version` can read.
+    pub fn set_format_version(&self, version: FormatVersion) {
+        self.0.format_version.set(version);
     }
 
     /// Opens a database without I/O. An earlier handle on it must be closed, and `log` must fetch

@@ -98,6 +98,11 @@ pub trait SessionContext {
     fn terminate_detached_session(&self, _process_id: i32) -> bool {
         false
     }
+    /// Returns whether the client wants `notice` now. `level` is that of `RAISE`.
+    fn is_notice_reported(&self, _level: Option<RaiseLevel>, _notice: &SqlError) -> bool {
+        true
+    }
+    /// Like `send_raised`, this does not test [`is_notice_reported`](Self::is_notice_reported).
     fn send_notice(&self, notice: SqlError);
     /// Sends the `message` of `RAISE` to the client with the severity `level`.
     fn send_raised(&self, level: RaiseLevel, message: SqlError);

@@ -134,10 +134,14 @@ impl Context {
     }
 
     pub fn add_notice(&self, severity: Severity, notice: SqlError) {
+        if self.settings.borrow().is_reported(severity) {
+            self.queue_notice(severity, notice);
+        }
+    }
+
+    fn queue_notice(&self, severity: Severity, notice: SqlError) {
         let has_space = |byte_count| byte_count <= MAX_NOTICE_BYTES;
-        if self.settings.borrow().is_reported(severity)
-            && self.notice_budget.borrow_mut().admit_notice(&notice, has_space)
-        {
+        if self.notice_budget.borrow_mut().admit_notice(&notice, has_space) {
             self.notices.borrow_mut().push((severity, notice));
         }
     }
@@ -157,8 +161,7 @@ impl Context {
     fn encode_notices(&self, unsent_notices: &[(Option<RaiseLevel>, SqlError)]) -> Vec<u8> {
         let (pending_notices, mut messages) = (self.notices.borrow(), Vec::new());
         let unsent_notices = (unsent_notices.iter())
-            .filter_map(|(level, notice)| Some((find_severity(*level, notice)?, notice)))
-            .filter(|&(severity, _)| self.settings.borrow().is_reported(severity));
+            .filter_map(|(level, notice)| Some((find_severity(*level, notice)?, notice)));
         let notices = pending_notices.iter().map(|(severity, notice)| (*severity, notice));
         for (severity, notice) in notices.chain(unsent_notices) {
             if messages.len() <= MAX_RECEIPT_RESULT_SIZE {
@@ -273,15 +276,20 @@ impl SessionContext for Context {
         Ok(Rc::new(SettingsCopy { context: self, values }))
     }
 
+    fn is_notice_reported(&self, level: Option<RaiseLevel>, notice: &SqlError) -> bool {
+        find_severity(level, notice)
+            .is_some_and(|severity| self.settings.borrow().is_reported(severity))
+    }
+
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {
         if let Some(severity) = find_severity(Some(level), &message) {
-            self.add_notice(severity, message);
+            self.queue_notice(severity, message);
         }
     }
 
     fn send_notice(&self, notice: SqlError) {
         if let Some(severity) = find_severity(None, &notice) {
-            self.add_notice(severity, notice);
+            self.queue_notice(severity, notice);
         }
     }
 

@@ -7,20 +7,24 @@ use std::sync::Arc;
 
 use celldb_protocol::encoding;
 use celldb_sql_catalog::Bindings;
+use celldb_sql_executor::SchemaStamp;
 
 const COMMENT_PREFIX: &str = "\n-- celldb enum values: ";
 
+#[derive(PartialEq)]
 pub struct EnumValues {
     /// See [`celldb_sql_executor::Plan::find_enum_bindings`].
     pub bindings: Arc<Bindings>,
+    /// The values apply to the catalogs that match this.
+    pub stamp: SchemaStamp,
     comment: String,
 }
 
 impl EnumValues {
-    pub fn new(bindings: Arc<Bindings>) -> Self {
-        let bytes = encoding::encode(&*bindings);
+    pub fn new(bindings: Arc<Bindings>, stamp: SchemaStamp) -> Self {
+        let bytes = encoding::encode(&(&*bindings, &stamp.object_ids, stamp.hash));
         let digits = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
-        Self { bindings, comment: format!("{COMMENT_PREFIX}{digits}") }
+        Self { bindings, stamp, comment: format!("{COMMENT_PREFIX}{digits}") }
     }
 
     pub fn get_comment(&self) -> &str {
@@ -34,9 +38,10 @@ impl EnumValues {
             let decode_byte = |index| u8::from_str_radix(digits.get(index..index + 2)?, 16).ok();
             let bytes: Vec<_> =
                 (0..digits.len()).step_by(2).map(decode_byte).collect::<Option<_>>()?;
-            let Bindings { literals, types, .. } = encoding::decode(&bytes).ok()?;
+            let (Bindings { literals, types, .. }, object_ids, hash) =
+                encoding::decode(&bytes).ok()?;
             let bindings = Bindings { literals, types, ..Bindings::default() };
-            Some((text, Some(Self::new(Arc::new(bindings)))))
+            Some((text, Some(Self::new(Arc::new(bindings), SchemaStamp { object_ids, hash }))))
         };
         decode().unwrap_or((saved_text, None))
     }

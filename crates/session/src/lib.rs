@@ -7,6 +7,7 @@
 mod activity;
 mod allocation;
 mod attachment;
+mod binary_rows;
 mod context;
 mod copy;
 mod detached;

@@ -10,10 +10,13 @@ use celldb_sql_types::{
     SqlResult, TimeContext, Type, Value, decode_utf8, parse_binary, parse_text,
 };
 
+use crate::binary_rows::parse_binary_parameter;
+
 /// `find_object` returns the OID for the text of a `regclass` or a similar type.
 pub fn decode_parameters(
     bind: Bind<'_>,
     types: &[Type],
+    plan: Option<&Plan>,
     time_context: &dyn TimeContext,
     mut find_object: impl FnMut(&str, Type) -> SqlResult<u32>,
 ) -> SqlResult<Vec<Value>> {
@@ -27,7 +30,12 @@ pub fn decode_parameters(
             (Some(bytes), Format::Text) => {
                 parse_text(decode_utf8(bytes)?, data_type, time_context)?
             }
-            (Some(bytes), Format::Binary) => parse_binary(bytes, data_type)?,
+            (Some(bytes), Format::Binary) => {
+                match plan.and_then(|plan| plan.find_row_parameter(index)) {
+                    Some(column) => parse_binary_parameter(bytes, column)?,
+                    None => parse_binary(bytes, data_type)?,
+                }
+            }
         });
     }
     Ok(parameters)

@@ -8,8 +8,7 @@ use celldb_postgres_wire::backend::{self, FieldDescription};
 use celldb_postgres_wire::frontend::FormatCodes;
 use celldb_sql_executor::{Plan, ResultColumn, RowSink};
 use celldb_sql_types::{
-    NO_TYPMOD, SqlResult, TimeZone, Type, Value, check_value_size, count_steps, write_binary,
-    write_text,
+    SqlResult, TimeZone, Type, Value, check_value_size, count_steps, write_binary, write_text,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -29,15 +28,7 @@ impl Columns {
     }
 
     pub fn from_text_names(names: &[&str]) -> Self {
-        let create_column = |&name: &&str| ResultColumn {
-            name: name.to_owned(),
-            data_type: Type::Text,
-            type_modifier: NO_TYPMOD,
-            nominal_oid: None,
-            table_oid: 0,
-            column_number: 0,
-            fields: None,
-        };
+        let create_column = |&name: &&str| ResultColumn::from_type(name, Type::Text);
         Self::Text(names.iter().map(create_column).collect())
     }
 

@@ -45,6 +45,20 @@ pub trait SessionHost {
         OWNER_ROLE_ID
     }
 
+    /// Returns false while the cell can return to commit 84ff84c6, whose format version is 7.
+    fn is_upgrade_finished(&self) -> bool {
+        true
+    }
+
+    /// Precedes the storing of a definition with `feature`, which commit 84ff84c6 reads differently.
+    fn check_upgrade_finished(&self, feature: &str) -> SqlResult<()> {
+        if self.is_upgrade_finished() {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format!("storing {feature} during an upgrade of the cell"))
+            .with_hint("Repeat the statement after celldb finish-upgrade."))
+    }
+
     /// `definer` replaces the current role.
     fn get_session_roles(&self, definer: Option<Definer>) -> Option<SessionRoles> {
         let values = SessionRoles::SETTINGS.map(|name| self.get_setting(name));

@@ -6,10 +6,11 @@ use celldb_sql_catalog::ResultColumn;
 use celldb_sql_catalog::{Bindings, Catalog, Column, StoredBody, StoredExpr, Table, Trigger};
 use celldb_sql_parser::ast::{self, TriggerOperation};
 use celldb_sql_parser::{parse_expression, parse_query};
-use celldb_sql_types::{SqlError, SqlResult, TimeContext};
+use celldb_sql_types::{SqlError, SqlResult};
 
 use crate::bind::{Binder, Clause, Parameters, Recording};
 use crate::deparse::{Style, add_conversions, format_expression};
+use crate::environment::Environment;
 use crate::tree::Expr;
 
 /// What the query of a view or of `CREATE TABLE AS` returns.
@@ -115,14 +116,17 @@ pub fn record_expression(
         if catalog.is_upgrading() {
             Arc::make_mut(&mut binder.bindings).has_legacy_comparisons = true;
         }
-        binder.bind_table_expression(expr, Some(table), Clause::Definition)
+        let bound = binder.bind_table_expression(expr, Some(table), Clause::Definition)?;
+        bound.visit(&mut |node| binder.record_comparison(node));
+        Ok(())
     })
 }
 
 pub fn record_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<Recording> {
     record(catalog, |binder| {
         binder.get_recording().into_iter().for_each(|recording| recording.is_view = true);
-        binder.bind_typed_query(query)
+        binder.bind_typed_query(query)?.visit(&mut |node| binder.record_comparison(node));
+        Ok(())
     })
 }
 
@@ -147,18 +151,18 @@ pub fn record_trigger_condition(
 }
 
 /// Returns the stored form of `expr`, which is canonical but for its calls of the user's functions.
-/// Without a `context`, its time literals get no values.
+/// Without an `environment`, its time literals get no values.
 pub fn create_stored_expression(
     expr: &ast::Expr,
     table: &Table,
     catalog: &Catalog,
-    context: Option<&dyn TimeContext>,
+    environment: Option<&dyn Environment>,
 ) -> SqlResult<StoredExpr> {
     let store = |expr: &ast::Expr| -> SqlResult<_> {
         let stored = StoredExpr::try_from(format_expression(expr, Style::Full)?)?;
         let recording = record_expression(&stored.expr, table, catalog)?;
-        let bindings = match context {
-            Some(context) => recording.finish(context)?,
+        let bindings = match environment {
+            Some(environment) => recording.finish(environment)?,
             None => Arc::new(recording.finish_legacy()),
         };
         Ok(StoredExpr { bindings, ..stored })

@@ -144,14 +144,24 @@ pub static DEFINITIONS: &[Definition] = &[
     define("server_version_num", "150000", Kind::ReadOnly),
 ];
 
-/// The starts of the names of PostgreSQL's other settings, which are 0A000 instead of 42704.
+/// The names in PostgreSQL 15's `pg_settings`, in lowercase.
+const POSTGRES_NAMES: &str = include_str!("postgres_settings.txt");
+
+/// With these starts, the settings of other versions of PostgreSQL are 0A000 instead of 42704 too.
 const UNSUPPORTED_PREFIXES: &str = "archive_ autovacuum backslash_quote block_size checkpoint_ constraint_exclusion \
     cpu_ cursor_ data_ default_text_ default_toast_ effective_ enable_ from_collapse_limit fsync geqo gin_ hash_mem_ \
     hot_standby jit_ listen_addresses log_ max_ min_ parallel_ password_encryption port shared_ ssl \
     synchronize_ synchronous_ tcp_ temp_ timezone_ track_ vacuum_ wal_ xmlbinary";
 
+/// Returns whether PostgreSQL 15 always has the setting `name`.
+pub fn is_postgres_setting(name: &str) -> bool {
+    !name.contains('.')
+        && POSTGRES_NAMES.split_whitespace().any(|other| other.eq_ignore_ascii_case(name))
+}
+
 fn is_unsupported_name(name: &str) -> bool {
-    UNSUPPORTED_PREFIXES.split_whitespace().any(|prefix| name.starts_with(prefix))
+    is_postgres_setting(name)
+        || UNSUPPORTED_PREFIXES.split_whitespace().any(|prefix| name.starts_with(prefix))
 }
 
 pub fn find_definition(name: &str) -> Option<&'static Definition> {

@@ -89,6 +89,7 @@ pub use security::{
 };
 pub use settings::{
     CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING, DatabaseSettings, MAX_SLOT_LAG_SETTING,
+    USER_SCHEMA_SETTING,
 };
 use storage::Entry;
 pub use storage::{CatalogReader, CatalogWriter, get_password_row_id};
@@ -105,6 +106,13 @@ pub type ColumnId = i16;
 
 /// The positions of all sequences must fit into the header of a database.
 pub const MAX_SEQUENCE_COUNT: usize = 500_000;
+
+/// PostgreSQL's remaining pseudo-types and internal types. A user's type can have such a name.
+const INTERNAL_TYPE_NAMES: &str = "any anycompatiblemultirange anycompatiblenonarray \
+    anycompatiblerange anyenum anymultirange anynonarray anyrange cstring event_trigger fdw_handler \
+    gtsvector index_am_handler internal language_handler pg_brin_bloom_summary \
+    pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_mcv_list pg_ndistinct \
+    table_am_handler trigger tsm_handler";
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -307,6 +315,9 @@ impl Catalog {
                 "a domain in an array, in another domain, in a field or in ALTER COLUMN",
             )),
             Some(_) => Err(SqlError::unsupported("this use of a row type")),
+            None if INTERNAL_TYPE_NAMES.split(' ').any(|other| other == name.name) => {
+                Err(SqlError::unsupported(format!("type {}", name.name)))
+            }
             None => self
                 .find_extension_type(name)
                 .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),

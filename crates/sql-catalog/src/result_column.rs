@@ -18,6 +18,9 @@ pub struct ResultColumn {
     /// The table or view that the column comes from, or 0.
     pub table_oid: u32,
     pub column_number: i16,
+    /// The relation that defines the elements of an array of rows, which has no type of its own. Only
+    /// the statements of functions set it, for the `record` variables that receive their rows.
+    pub element_relation_id: Option<Oid>,
     /// The fields of a named row type, or of the elements of an array of one. Only
     /// [`Catalog::describe_fields`] sets them.
     pub fields: Option<Arc<[ResultColumn]>>,
@@ -33,6 +36,7 @@ impl ResultColumn {
             nominal_oid,
             table_oid: 0,
             column_number: 0,
+            element_relation_id: None,
             fields: None,
         }
     }

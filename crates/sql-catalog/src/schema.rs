@@ -84,8 +84,15 @@ impl Catalog {
     /// Returns `None` if the search path already consists of those of `names` that exist, and that
     /// the current role may use.
     pub fn replace_search_path(&self, names: &[String]) -> Option<Self> {
+        self.select_schemas(names.iter())
+    }
+
+    pub(crate) fn select_schemas<'n>(
+        &self,
+        names: impl Iterator<Item = &'n String> + Clone,
+    ) -> Option<Self> {
         let existing_names =
-            || names.iter().filter(|name| self.has_schema(name) && self.can_use_schema(name));
+            || names.clone().filter(|name| self.has_schema(name) && self.can_use_schema(name));
         existing_names()
             .ne(self.search_path.iter())
             .then(|| Self { search_path: existing_names().cloned().collect(), ..self.clone() })

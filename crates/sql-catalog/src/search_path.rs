@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Catalog, PUBLIC_SCHEMA, SessionRoles, TEMPORARY_SCHEMA, format_temporary_schema,
-    parse_temporary_schema,
+    Catalog, PUBLIC_SCHEMA, SessionRoles, TEMPORARY_SCHEMA, USER_SCHEMA_SETTING,
+    format_temporary_schema, parse_temporary_schema,
 };
 
 const USER_ALIAS: &str = "$user";
@@ -12,11 +12,21 @@ const USER_ALIAS: &str = "$user";
 /// Names of schemas, which need not exist, and the roles that decide which of them are usable. Without
 /// roles, the current role is the database's owner.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SearchPath(Arc<[String]>, pub Option<Arc<SessionRoles>>);
+pub struct SearchPath(Arc<Names>, pub Option<Arc<SessionRoles>>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Names {
+    schemas: Vec<String>,
+    /// The name of the database's owner, if the path has no roles.
+    login: String,
+}
 
 impl Default for SearchPath {
     fn default() -> Self {
-        Self([PUBLIC_SCHEMA.to_owned()].into(), None)
+        Self(
+            Arc::new(Names { schemas: vec![PUBLIC_SCHEMA.to_owned()], login: String::new() }),
+            None,
+        )
     }
 }
 
@@ -35,28 +45,33 @@ impl SearchPath {
             names.insert(0, TEMPORARY_SCHEMA.to_owned());
         }
         let expand_alias = |name: String| match name.as_str() {
-            USER_ALIAS if roles.is_none() => login_name.to_owned(),
             TEMPORARY_SCHEMA => format_temporary_schema(session_key),
             _ => name,
         };
-        Self(names.into_iter().map(expand_alias).collect(), roles.map(Arc::new))
+        let schemas = names.into_iter().map(expand_alias).collect();
+        Self(Arc::new(Names { schemas, login: login_name.to_owned() }), roles.map(Arc::new))
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.0.iter().map(|name| size_of::<String>() + name.len()).sum()
+        self.0.schemas.iter().map(|name| size_of::<String>() + name.len()).sum()
     }
 }
 
 impl Catalog {
-    /// Like [`Catalog::replace_search_path`]. `$user` is the present name of the current role.
+    /// Like [`Catalog::replace_search_path`]. `$user` is the present name of the current role, apart
+    /// from [`USER_SCHEMA_SETTING`].
     pub fn apply_search_path(&self, SearchPath(names, roles): &SearchPath) -> Option<Self> {
-        let Some(roles) = roles.as_ref().filter(|_| names.iter().any(|name| name == USER_ALIAS))
-        else {
-            return self.replace_search_path(names);
+        let owner_schema = self.get_settings().values.get(USER_SCHEMA_SETTING);
+        let user = match roles {
+            Some(roles) => {
+                let owner_schema = owner_schema.unwrap_or(&roles.owner_name);
+                &self.format_role_name(self.get_role_id(), owner_schema)
+            }
+            None => owner_schema.unwrap_or(&names.login),
         };
-        let user = self.format_role_name(self.get_role_id(), &roles.owner_name);
-        let expand_alias = |name: &String| if name == USER_ALIAS { &user } else { name }.clone();
-        self.replace_search_path(&names.iter().map(expand_alias).collect::<Vec<_>>())
+        self.select_schemas(
+            names.schemas.iter().map(|name| if name == USER_ALIAS { user } else { name }),
+        )
     }
 }
 

@@ -24,6 +24,10 @@ pub struct DatabaseSettings {
 /// covered by the catalog's hash, so databases that differ in it share no plan.
 pub const CASE_MAPPING_SETTING: &str = "celldb.case_mapping";
 
+/// The schema that `$user` stands for in the owner's search paths. That of the read-only user has the
+/// suffix of its name. A copy under another name so keeps the schemas of its source.
+pub const USER_SCHEMA_SETTING: &str = "celldb.user_schema";
+
 /// Added to the result of `txid_current`, so that a copy continues after the ids of its source.
 const TRANSACTION_ID_SETTING: &str = "celldb.transaction_id_offset";
 
@@ -51,7 +55,12 @@ impl DatabaseSettings {
 
     /// As in PostgreSQL, this leaves the locale as it is.
     pub fn reset_all(&mut self) {
-        let kept_names = [CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING, TRANSACTION_ID_SETTING];
+        let kept_names = [
+            CASE_MAPPING_SETTING,
+            CONNECTION_LIMIT_SETTING,
+            TRANSACTION_ID_SETTING,
+            USER_SCHEMA_SETTING,
+        ];
         self.values.retain(|name, _| kept_names.contains(&name.as_str()));
     }
 

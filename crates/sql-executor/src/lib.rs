@@ -33,8 +33,8 @@ pub use environment::create_context;
 pub use execute::{Portal, Segment, execute, execute_segment, explain, run_deferred_constraints};
 pub use host::{Host, PageReads, RaiseLevel, RowSink, SavedSettings};
 pub use plan::{
-    CommandTag, Plan, PlanCache, compile, compile_row_insert, compile_row_insert_completion,
-    is_data_statement, redact_literals,
+    CommandTag, Plan, PlanCache, SchemaStamp, compile, compile_row_insert,
+    compile_row_insert_completion, is_data_statement, redact_literals,
 };
 pub use procedural::Continuation;
 pub use rows::{WorkLimits, WorkSpace};

@@ -50,7 +50,7 @@ mod vector;
 pub use abbreviated_key::AbbreviatedKey;
 pub use aggregate::{Accumulator, AccumulatorFactory, SlidingAccumulator, select_mode_accumulator};
 pub use cast::{Cast, CastContext, cast_value, find_cast, select_common_type};
-pub use codec::binary::{parse_binary, write_binary};
+pub use codec::binary::{parse_binary, split_binary_array, split_binary_record, write_binary};
 pub use codec::collation::Collation;
 pub use codec::spill::{read_spilled, write_spilled};
 pub use codec::storage::{StoredValue, decode_storage, encode_storage};
@@ -61,7 +61,9 @@ pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
 pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp, list_time_zones};
 pub use enumeration::{EnumLabel, EnumType, LabelPosition, LabelRenames};
 pub use error::{ErrorFields, SqlError, SqlResult};
-pub use function::registry::{find_overloads, list_functions, select_char_variant};
+pub use function::registry::{
+    find_last_member_variant, find_overloads, list_functions, select_char_variant,
+};
 pub use function::resolve::{ResolvedCall, resolve_function, resolve_operator, select_overload};
 pub use function::{
     Function, Implementation, RowIterator, ScalarFunction, SetFunction, Volatility,

@@ -27,7 +27,8 @@ def main():
         url = region.create_database("shop")
         switch_binary(region, PREVIOUS_CELLDB if IS_CONTROL else CELLDB)
         with Client(url) as client:
-            client.execute(SCHEMA)
+            if "0A000" in client.get_outcome(SCHEMA):
+                return False, "the view is refused until the upgrade is finished"
             expected = client.get_outcome("SELECT * FROM counts ORDER BY id")
         switch_binary(region, PREVIOUS_CELLDB)
         with Client(url) as client:

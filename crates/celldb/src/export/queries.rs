@@ -46,7 +46,8 @@ pub const COMMENTS: &[&str] =
 pub const USER_SCHEMAS: &str = "
     SELECT EXISTS (SELECT FROM schemas WHERE nspname <> 'public'),
         EXISTS (SELECT FROM schemas JOIN pg_catalog.pg_roles r ON rolname = nspname WHERE r.oid >= 16384),
-        EXISTS (SELECT FROM schemas WHERE nspname = current_database() || '_readonly')";
+        EXISTS (SELECT FROM schemas WHERE nspname =
+            coalesce(current_setting('celldb.user_schema', true), current_database()) || '_readonly')";
 
 /// Has a row if a stored value can name a view, a function or an index.
 pub const OBJECT_NAME_COLUMNS: &str = "

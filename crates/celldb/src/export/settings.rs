@@ -10,7 +10,8 @@ use super::{queries, query_catalog};
 use crate::access_statements::format_reader_name;
 use crate::definition_text::UserAlias;
 use crate::stored_settings::{
-    DEFAULT_SEARCH_PATH, OWNER_NAME, format_alias_expansion, format_stored_setting,
+    DEFAULT_SEARCH_PATH, OWNER_NAME, USER_SCHEMA_SETTING, format_alias_expansion,
+    format_stored_setting,
 };
 
 const CASE_MAPPING_SETTING: &str = "celldb.case_mapping";
@@ -67,6 +68,7 @@ pub async fn read_settings(client: &Client, name: &str) -> anyhow::Result<Settin
     values.extend(read_values(client, "").await?);
     let is_unicode = values.remove(CASE_MAPPING_SETTING).is_some_and(|value| value == "unicode");
     let transaction_id_offset = values.remove(TRANSACTION_ID_SETTING);
+    let user_schema = values.remove(USER_SCHEMA_SETTING).unwrap_or_else(|| name.to_owned());
     let reader_name = format!("{name}_readonly");
     let (owner_values, reader_values) =
         (read_values(client, name).await?, read_values(client, &reader_name).await?);
@@ -86,16 +88,21 @@ pub async fn read_settings(client: &Client, name: &str) -> anyhow::Result<Settin
     let (has_schemas, is_kept, has_reader_schema) =
         (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
     if has_schemas {
-        after_schema.push(format_alias_expansion(OWNER_NAME, name, &get_path(&owner_values)));
+        after_schema.push(format_alias_expansion(
+            OWNER_NAME,
+            &user_schema,
+            &get_path(&owner_values),
+        ));
     }
     if has_reader_schema {
         let path = get_path(&reader_values);
-        after_schema.push(format_alias_expansion(&format_reader_name(name), &reader_name, &path));
+        let schema = format!("{user_schema}_readonly");
+        after_schema.push(format_alias_expansion(&format_reader_name(name), &schema, &path));
     }
     after_schema.retain(|statement| !statement.is_empty());
 
     // The dump qualifies the user's objects, so only the bodies of functions need `path`.
-    let create_alias = |is_kept| UserAlias { schema: name.to_owned(), is_kept };
+    let create_alias = |is_kept| UserAlias { schema: user_schema.clone(), is_kept };
     let path = create_alias(false).expand_in_path(&get_path(&owner_values));
     let path = if path.trim().is_empty() { "\"\"" } else { &path };
     values.extend(owner_values);

@@ -3,14 +3,20 @@
 
 use celldb_config::RegionConfig;
 use celldb_sql_types::quote_literal;
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use crate::definition_text::UserAlias;
 use crate::sql_client::connect_to_database;
-use crate::stored_settings::{DEFAULT_SEARCH_PATH, format_alias_expansion};
+use crate::stored_settings::{
+    DEFAULT_SEARCH_PATH, USER_SCHEMA_SETTING, format_alias_expansion, format_stored_setting,
+};
 
 const PREPARE_SESSION: &str = "SET check_function_bodies = off; SET search_path = pg_catalog";
 const HAS_SCHEMAS: &str =
     "SELECT bool_or(nspname::text = $1), bool_or(nspname::text = $2) FROM pg_namespace";
+const HAS_USER_SCHEMA: &str = "
+    SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname::text IN ($1, $2, $1 || '_readonly', $2 || '_readonly'))";
 const LIST_FUNCTIONS: &str = "
     SELECT pg_get_functiondef(p.oid) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
     WHERE strpos(proconfig::text, '$user') > 0 AND nspname !~ '^pg_'
@@ -42,15 +48,38 @@ pub async fn replace_user_alias(
     let client = connect_to_database(config, url).await?;
     client.batch_execute(PREPARE_SESSION).await?;
     let row = client.query_one(HAS_SCHEMAS, &[&source_name, &name]).await?;
-    if let Some(alias) = UserAlias::for_new_owner(source_name, row.get(0), row.get(1)) {
+    let has_setting = store_user_schema(&client, source_name, name).await?;
+    if let Some(alias) = UserAlias::for_new_owner(source_name, row.get(0), row.get(1))
+        && !has_setting
+    {
         for row in client.query(LIST_FUNCTIONS, &[]).await? {
             client.batch_execute(&alias.expand_in_function(row.get(0))).await?;
         }
     }
     for row in client.query(LIST_RENAMED_ROLES, &[&source_name, &name]).await? {
+        if has_setting && [name, &format!("{name}_readonly")].contains(&row.get(0)) {
+            continue;
+        }
         let role_name = format!("{}::text", quote_literal(row.get(0)));
         let path = row.get::<_, Option<&str>>(2).unwrap_or(DEFAULT_SEARCH_PATH);
         client.batch_execute(&format_alias_expansion(&role_name, row.get(1), path)).await?;
     }
     Ok(())
+}
+
+/// Returns whether [`USER_SCHEMA_SETTING`] keeps the schemas of the owner and the read-only user. A cell
+/// refuses it until its upgrade is finished, and their stored paths must then name those schemas.
+async fn store_user_schema(client: &Client, source_name: &str, name: &str) -> anyhow::Result<bool> {
+    let query = "SELECT current_setting($1, true) IS NOT NULL";
+    if client.query_one(query, &[&USER_SCHEMA_SETTING]).await?.get(0) {
+        return Ok(true);
+    }
+    if !client.query_one(HAS_USER_SCHEMA, &[&source_name, &name]).await?.get::<_, bool>(0) {
+        return Ok(false);
+    }
+    match client.batch_execute(&format_stored_setting(None, USER_SCHEMA_SETTING, source_name)).await
+    {
+        Err(error) if error.code() == Some(&SqlState::FEATURE_NOT_SUPPORTED) => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
 }

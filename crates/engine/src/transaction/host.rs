@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_protocol::PAGE_SIZE;
+use celldb_protocol::{FormatVersion, PAGE_SIZE};
 use celldb_sql_binder::{ActivityHost, AdvisoryRequest, SessionHost, SettingDescription};
 use celldb_sql_catalog::physical::KeySearch;
 use celldb_sql_catalog::{Catalog, CatalogWriter, Oid, SearchPath, Sequence};
@@ -67,6 +67,12 @@ impl TransactionContext {
             self.rows.refresh_catalog()?;
         }
         Ok(true)
+    }
+
+    fn add_notice(&self, level: Option<RaiseLevel>, notice: SqlError) {
+        if self.session.context.is_notice_reported(level, &notice) {
+            self.effects.borrow_mut().add_notice(level, notice);
+        }
     }
 
     /// Releases one acquisition of a session-level lock. Returns whether there was one.
@@ -153,7 +159,7 @@ impl Host for TransactionContext {
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {
-        self.effects.borrow_mut().add_notice(Some(level), message);
+        self.add_notice(Some(level), message);
     }
 
     fn measure_size(&self, relation_id: Option<Oid>) -> SqlResult<i64> {
@@ -209,6 +215,10 @@ impl SessionHost for TransactionContext {
         self.session.context.get_user_name()
     }
 
+    fn is_upgrade_finished(&self) -> bool {
+        self.session.database.engine.format_version.get() >= FormatVersion(8)
+    }
+
     fn get_login_role_id(&self) -> Oid {
         self.session.context.get_login_role_id()
     }
@@ -252,7 +262,7 @@ impl SessionHost for TransactionContext {
     }
 
     fn send_notice(&self, notice: SqlError) {
-        self.effects.borrow_mut().add_notice(None, notice);
+        self.add_notice(None, notice);
     }
 
     fn get_transaction_id(&self) -> SqlResult<i64> {

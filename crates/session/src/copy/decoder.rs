@@ -7,10 +7,10 @@ use super::options::{CopyFormat, CopyOptions, Header};
 use super::{BINARY_SIGNATURE, BINARY_TRAILER, END_MARKER};
 use celldb_postgres_wire::{MAX_MESSAGE_BYTES, Reader};
 use celldb_sql_executor::ResultColumn;
-use celldb_sql_types::{
-    SqlError, SqlResult, TimeContext, Type, Value, parse_binary, parse_text, sql_error,
-};
+use celldb_sql_types::{SqlError, SqlResult, TimeContext, Type, Value, parse_text, sql_error};
 use memchr::{memchr2, memchr3};
+
+use crate::binary_rows::parse_binary_parameter;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Section {
@@ -256,8 +256,8 @@ impl CopyDecoder {
             if !is_finished && index + 1 == self.columns.len() {
                 break;
             }
-            let data_type =
-                if self.section == Section::Header { Type::Text } else { column.data_type };
+            let is_text = self.section == Section::Header || column.fields.is_some();
+            let data_type = if is_text { Type::Text } else { column.data_type };
             row.push(match field.is_null {
                 true => Value::Null,
                 false => parse_text(
@@ -309,7 +309,7 @@ impl CopyDecoder {
                 for column in &self.columns {
                     row.push(
                         reader.read_value()?.map_or(Ok(Value::Null), |bytes| {
-                            parse_binary(bytes, column.data_type)
+                            parse_binary_parameter(bytes, column)
                         })?,
                     );
                 }

@@ -88,8 +88,9 @@ impl Lookup {
                 {
                     return Err(create_declined_error());
                 }
-                let parameters =
-                    decode_parameters(bind, types, &context, |_, _| Err(create_declined_error()))?;
+                let parameters = decode_parameters(bind, types, Some(&plan), &context, |_, _| {
+                    Err(create_declined_error())
+                })?;
                 let formats = Formats::from_codes(bind.result_formats, columns.len())?;
                 backend::write_empty(&mut output, EmptyMessage::BindComplete);
                 (plan, parameters, formats, has_describe)

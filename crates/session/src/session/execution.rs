@@ -188,8 +188,10 @@ impl Session {
     }
 
     fn find_enum_values(&self, plan: &Plan) -> SqlResult<Option<EnumValues>> {
-        let bindings = self.attachment.engine.run_preemptible(|| plan.find_enum_bindings())?;
-        Ok(bindings.map(EnumValues::new))
+        self.attachment.engine.run_preemptible(|| {
+            let Some(bindings) = plan.find_enum_bindings()? else { return Ok(None) };
+            Ok(Some(EnumValues::new(bindings, plan.create_schema_stamp()?)))
+        })
     }
 
     /// Returns a plan with the saved values of `statement`, or `None` if it has none, or if they are
@@ -199,7 +201,12 @@ impl Session {
         statement: &PreparedStatement,
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Option<Arc<Plan>>> {
-        let Some(EnumValues { bindings, .. }) = &statement.enum_values else { return Ok(None) };
+        let values = statement.enum_values.as_ref();
+        let Some(EnumValues { bindings, .. }) =
+            values.filter(|values| values.stamp.matches_catalog(catalog))
+        else {
+            return Ok(None);
+        };
         let (text, types) = (&statement.text, &statement.parameter_types);
         if let Some(plan) = ignore_invalid_text(self.prepare_plan(text, types, catalog))?
             && self.find_enum_values(&plan)?.is_some_and(|values| values.bindings == *bindings)
@@ -214,7 +221,7 @@ impl Session {
     fn update_enum_values(&mut self, statement: &PreparedStatement, plan: &Plan) -> SqlResult<()> {
         let Some(old_values) = &statement.enum_values else { return Ok(()) };
         let new_values = self.find_enum_values(plan)?;
-        if new_values.as_ref().is_none_or(|values| values.bindings != old_values.bindings) {
+        if new_values.as_ref() != Some(old_values) {
             let changes = &mut self.output.progress.changes;
             self.statements.update_enum_values(statement, new_values, changes);
         }

@@ -6,7 +6,7 @@ use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, Parse, Target};
 use celldb_protocol::session::{ByteRange, Phase, StateChange};
 use celldb_sql_binder::system_catalog::parse_object_name;
-use celldb_sql_executor::CommandTag;
+use celldb_sql_executor::{CommandTag, Plan};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
@@ -79,13 +79,14 @@ impl Session {
         }
         self.block.begin_implicit();
         let columns = self.describe_statement(&statement)?;
-        let parameters = statement.with_value_types(|types| self.decode_parameters(bind, types))?;
+        let plan = statement.plan.borrow().clone();
+        let parameters = statement
+            .with_value_types(|types| self.decode_parameters(bind, types, plan.as_deref()))?;
         let formats = match &columns {
             Some(columns) => Formats::from_codes(bind.result_formats, columns.as_slice().len())?,
             None => Formats::All(Format::Text),
         };
-        let plan =
-            statement.plan.borrow().clone().filter(|_| matches!(statement.command, Command::Data));
+        let plan = plan.filter(|_| matches!(statement.command, Command::Data));
         let roles = self.context.get_search_path().1;
         let state = PortalState::Bound(Binding { statement, plan, roles, parameters });
         self.portals.insert(bind.portal, columns, formats, state, Lifetime::Transaction)?;
@@ -97,6 +98,7 @@ impl Session {
         &mut self,
         bind: Bind<'_>,
         types: &[Type],
+        plan: Option<&Plan>,
     ) -> SqlResult<Vec<Value>> {
         if types.is_empty() {
             return Ok(Vec::new());
@@ -104,7 +106,7 @@ impl Session {
         let (time_context, engine) = (self.get_time_context(), self.attachment.engine.clone());
         let find_object =
             |name: &str, data_type| parse_object_name(name, data_type, &*self.get_catalog()?);
-        engine.run_preemptible(|| decode_parameters(bind, types, &time_context, find_object))
+        engine.run_preemptible(|| decode_parameters(bind, types, plan, &time_context, find_object))
     }
 
     pub(super) fn handle_describe(&mut self, target: Target<'_>) -> SqlResult<()> {

@@ -65,7 +65,8 @@ impl Session {
         bind: Bind<'_>,
     ) -> Option<(Arc<Plan>, Vec<Value>)> {
         let plan = self.find_plan(statement).ok()??;
-        let parameters = self.decode_parameters(bind, plan.get_parameter_types()).ok()?;
+        let parameters =
+            self.decode_parameters(bind, plan.get_parameter_types(), Some(&plan)).ok()?;
         Some((plan, parameters))
     }
 }

@@ -3,9 +3,11 @@
 //! They are ordinary objects in a schema that is named after their session. A session can end
 //! without running anything, as in a takeover, so each schema change drops those of ended sessions.
 
+use std::sync::Arc;
+
 use celldb_engine::SessionContext;
 use celldb_sql_catalog::{Catalog, parse_temporary_schema};
-use celldb_sql_executor::list_commit_statements;
+use celldb_sql_executor::{compile, list_commit_statements};
 use celldb_sql_parser::ast::{Definition, DropObjects, ObjectKind, QualifiedName, Statement};
 use celldb_sql_types::SqlResult;
 
@@ -112,12 +114,26 @@ impl Session {
         result
     }
 
+    /// The creator of the table has asked for `statement`, so no privilege or policy applies to it.
+    fn run_commit_action(&mut self, statement: &Statement) -> SqlResult<()> {
+        let plan = self.compile_on_locked_schema(|session, catalog| {
+            let mut catalog = catalog.replace_role(None).unwrap_or_else(|| Catalog::clone(catalog));
+            catalog.set_table_exemption(true);
+            session
+                .attachment
+                .engine
+                .run_preemptible(|| compile(statement, &[], &Arc::new(catalog)))
+        })?;
+        let transaction = self.block.access_database(&mut self.output.gate)?;
+        transaction.execute(&plan, &[], &mut Vec::new()).map(drop)
+    }
+
     fn run_commit_statements(&mut self) -> SqlResult<()> {
         let statements = list_commit_statements(&*self.get_catalog()?)?;
         let Some((deferred_triggers, actions)) = statements.split_first() else { return Ok(()) };
         self.run_internal_statement(deferred_triggers)?;
         self.context.write_notices(&mut self.output.buffer);
-        actions.iter().try_for_each(|statement| self.run_internal_statement(statement))?;
+        actions.iter().try_for_each(|statement| self.run_commit_action(statement))?;
         self.context.discard_notices();
         self.get_catalog().map(drop)
     }

@@ -395,3 +395,37 @@ fn function_of_a_copy_uses_an_index_that_is_built_meanwhile() {
         assert_eq!(client.send(rest).await, "COPY 2; open");
     });
 }
+
+#[test]
+fn loads_row_types_and_the_arrays_of_another_database_in_the_binary_format() {
+    const SCHEMA: &str = "CREATE TYPE state AS ENUM ('paid');
+        CREATE TYPE price AS (amount float8, note text, due timestamptz, states state[]);
+        CREATE TYPE entry AS (prices price[], price price);
+        CREATE TABLE items (id int, states state[], price price, entries entry[])";
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let price = r#"ROW(0.1, 'a "b", \c', '2026-05-01 10:00+02', '{paid,NULL}')::price"#;
+        let insert = format!(
+            "{SCHEMA}; INSERT INTO items VALUES (2, '{{}}', '(,,,)', '{{}}'), (3, NULL, NULL, NULL);
+             INSERT INTO items VALUES (1, '{{paid}}', {price}, ARRAY[ROW(ARRAY[{price}], NULL)::entry])"
+        );
+        let answer = client.query(&insert).await;
+        assert!(!answer.contains("ERROR"), "{answer}");
+        let (expected, data) =
+            (copy_out(&mut client, "").await, copy_out(&mut client, "(FORMAT binary)").await);
+        // The new types have other OIDs.
+        client.query(&format!("DROP TABLE items; DROP TYPE entry, price, state; {SCHEMA}")).await;
+        assert_eq!(copy_in(&mut client, "(FORMAT binary)", &data, 7).await, "COPY 3; idle");
+        assert_eq!(copy_out(&mut client, "").await, expected);
+        assert_eq!(copy_in(&mut client, "", &expected, 7).await, "COPY 3; idle");
+
+        client.query("CREATE TYPE fee AS (amount int)").await;
+        let answer = client.query("SELECT 'fee'::regtype::oid").await;
+        let oid: u32 = answer.split(['(', ')']).nth(1).unwrap().parse().unwrap();
+        let parse: [&[u8]; 2] = [b"\0SELECT WHERE ($1).amount = 5\0\0\x01", &oid.to_be_bytes()];
+        let fee = [1, 23, 4, 5].map(i32::to_be_bytes).concat();
+        let messages = Messages::new().add_message(b'P', &parse).bind("", "", 1, &[&fee]);
+        let answer = client.send(messages.execute("", 0).sync()).await;
+        assert!(answer.contains("SELECT 1"), "{answer}");
+    });
+}

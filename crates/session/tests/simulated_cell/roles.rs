@@ -241,3 +241,25 @@ fn a_function_needs_no_usage_on_the_schema_of_a_type_that_it_does_not_name() {
         assert_eq!(client.query("SELECT 1::types.amount").await, "ERROR 42501; idle");
     });
 }
+
+#[test]
+fn commit_actions_need_no_privilege_and_obey_no_policy() {
+    for (action, expected) in
+        [("DROP", "ERROR 42P01; idle"), ("DELETE ROWS", "<id>; SELECT 0; idle")]
+    {
+        run_scenario(async |cell| {
+            let mut client = connect_with_roles(&cell).await;
+            let function = format!(
+                "CREATE FUNCTION settle() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+                    CREATE TEMPORARY TABLE batch (id int) ON COMMIT {action};
+                    INSERT INTO batch VALUES (1);
+                    ALTER TABLE batch ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+                END $$"
+            );
+            run_statements(&mut client, &function).await;
+            run_statements(&mut client, "SET ROLE north; SELECT settle()").await;
+            run_statements(&mut client, "RESET ROLE; SET row_security = off").await;
+            assert_eq!(client.query("TABLE batch").await, expected);
+        });
+    }
+}

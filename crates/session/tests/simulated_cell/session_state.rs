@@ -354,13 +354,15 @@ fn a_takeover_keeps_a_session_whose_listen_has_not_committed() {
 fn a_prepared_enum_literal_keeps_its_value_after_a_takeover() {
     const SWAP_LABELS: &str = "ALTER TYPE state RENAME VALUE 'paid' TO 'legacy';
         ALTER TYPE state RENAME VALUE 'open' TO 'paid'";
-    let cases: [(&[&str], &str); 5] = [
+    let cases: [(&[&str], &str); 7] = [
         (&[], "paid"),
         (&[SWAP_LABELS], "legacy"),
         (&[SWAP_LABELS, "EXECUTE get_state"], "legacy"),
         (&["ALTER TYPE state RENAME TO old_state", "EXECUTE get_state"], "paid"),
         // A change of its table binds the statement again.
         (&[SWAP_LABELS, "ALTER TABLE items ADD note text", "EXECUTE get_state"], "paid"),
+        (&[SWAP_LABELS, "ALTER TABLE items ADD note text"], "paid"),
+        (&["ALTER TABLE items ADD note text", "EXECUTE get_state", SWAP_LABELS], "legacy"),
     ];
     for (steps, expected_label) in cases {
         run_scenario(async |cell| {

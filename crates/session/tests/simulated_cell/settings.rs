@@ -291,3 +291,20 @@ fn a_repeated_transaction_reports_its_changes() {
         assert_eq!(client.parameters, ["application_name=changed"]);
     });
 }
+
+#[test]
+fn client_min_messages_applies_when_a_notice_is_raised() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let text = "SET client_min_messages = warning;
+            CREATE FUNCTION report() RETURNS void LANGUAGE plpgsql SET client_min_messages = notice
+                AS $$ BEGIN RAISE NOTICE 'shown'; END $$";
+        client.query(text).await;
+        let text = "DO $$ BEGIN
+            FOR n IN 1..50 LOOP RAISE NOTICE '%', repeat('x', 100000); END LOOP;
+            RAISE WARNING '%', repeat('x', 100000) USING ERRCODE = '01007';
+            PERFORM report();
+        END $$";
+        assert_eq!(client.query(text).await, "WARNING 01007; NOTICE 00000; DO; idle");
+    });
+}

@@ -6,6 +6,8 @@ use std::ptr;
 use celldb_sql_parser::ast::{Expr, ExprKind, Literal, Query};
 use celldb_sql_types::Type;
 
+use super::using_join::UsingJoins;
+
 const PATTERN_OPERATORS: [&str; 8] = ["~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*"];
 
 /// The extension has its own versions of these.
@@ -17,14 +19,15 @@ pub struct CitextUses {
     pub comparisons: BTreeMap<u32, Expr>,
     /// For each of `comparisons` that has row constructors, the indexes of the fields of `citext`.
     pub row_fields: BTreeMap<u32, Vec<usize>>,
-    /// The type of each bound expression and one-column subquery, by the address of its syntax.
+    pub joins: UsingJoins,
+    /// The types of each bound expression and subquery, by the address of its syntax.
     expression_types: BTreeMap<usize, Type>,
-    query_types: BTreeMap<usize, Type>,
+    query_types: BTreeMap<usize, Vec<Type>>,
 }
 
 impl CitextUses {
-    pub(super) fn record_query(&mut self, query: &Query, data_type: Type) {
-        self.query_types.insert(ptr::from_ref(query).addr(), data_type);
+    pub(super) fn record_query(&mut self, query: &Query, types: Vec<Type>) {
+        self.query_types.insert(ptr::from_ref(query).addr(), types);
     }
 
     /// The operands of `expr` must have been recorded.
@@ -44,11 +47,20 @@ impl CitextUses {
                 && types.clone().any(Type::is_citext)
                 && types.all(|data_type| data_type.is_citext() || data_type == Type::Unknown)
         };
-        if let Some(rows) = list_compared_rows(expr) {
+        let row_indexes = list_compared_rows(expr).map(|rows| {
             let is_citext = |&index: &usize| {
                 are_citext(&Vec::from_iter(rows.iter().map(|fields| &fields[index])))
             };
-            let indexes = Vec::from_iter((0..rows[0].len()).filter(is_citext));
+            Vec::from_iter((0..rows[0].len()).filter(is_citext))
+        });
+        let query_indexes = find_compared_query(expr).map(|(fields, query)| {
+            let types = self.query_types.get(&ptr::from_ref(query).addr()).into_iter().flatten();
+            let pairs = fields.iter().zip(types).enumerate().filter(|(_, (field, data_type))| {
+                data_type.is_citext() && (get_type(field) == Type::Unknown || are_citext(&[field]))
+            });
+            Vec::from_iter(pairs.map(|(index, _)| index))
+        });
+        if let Some(indexes) = row_indexes.or(query_indexes) {
             if !indexes.is_empty() {
                 self.row_fields.insert(expr.position.0, indexes);
                 self.comparisons.insert(expr.position.0, expr.clone());
@@ -79,7 +91,7 @@ impl CitextUses {
             }
             ExprKind::QuantifiedQuery { left, query, .. } => (
                 &**left,
-                Vec::from_iter(self.query_types.get(&ptr::from_ref(&**query).addr()).copied()),
+                self.query_types.get(&ptr::from_ref(&**query).addr()).cloned().unwrap_or_default(),
             ),
             ExprKind::InList { operand, list, .. } => {
                 (&**operand, list.iter().map(get_type).collect())
@@ -101,6 +113,25 @@ impl CitextUses {
     }
 }
 
+/// Returns the fields of a row constructor, and the subquery with which `expr` compares it.
+pub fn find_compared_query(expr: &Expr) -> Option<(&[Expr], &Query)> {
+    let (left, query) = match &expr.kind {
+        ExprKind::QuantifiedQuery { left, query, .. } => (left, query),
+        ExprKind::Binary { left, right, .. } if let ExprKind::Subquery(query) = &right.kind => {
+            (left, query)
+        }
+        _ => return None,
+    };
+    match &left.kind {
+        ExprKind::Row(fields) if !fields.iter().any(has_star) => Some((fields, query)),
+        _ => None,
+    }
+}
+
+fn has_star(field: &Expr) -> bool {
+    matches!(field.kind, ExprKind::WholeRow(_) | ExprKind::AllFields(_))
+}
+
 /// Returns the fields of the operands of `expr`, if it compares row constructors of equal length.
 fn list_compared_rows(expr: &Expr) -> Option<Vec<&[Expr]>> {
     let operands = match &expr.kind {
@@ -111,8 +142,6 @@ fn list_compared_rows(expr: &Expr) -> Option<Vec<&[Expr]>> {
         ExprKind::Between { operand, low, high, .. } => vec![&**operand, low, high],
         _ => return None,
     };
-    let has_star =
-        |field: &Expr| matches!(field.kind, ExprKind::WholeRow(_) | ExprKind::AllFields(_));
     let rows = operands.into_iter().map(|operand| match &operand.kind {
         ExprKind::Row(fields) if !fields.iter().any(has_star) => Some(&fields[..]),
         _ => None,

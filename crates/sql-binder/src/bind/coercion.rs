@@ -83,6 +83,7 @@ impl Binder<'_> {
                 self.parameters.require_literal(*parameter_index)?;
             }
         }
+        let arguments = self.apply_element_modifier(arguments, resolved)?;
         let arguments = self.coerce_all(arguments, &resolved.argument_types)?;
         self.align_padding(resolved.function.name, arguments)
     }
@@ -182,6 +183,28 @@ impl Binder<'_> {
         }
         self.parameters.infer_domain(&expr, column.get_type())?;
         self.cast(expr, column.data_type, column.type_modifier, CastContext::Assignment)
+    }
+
+    /// Fails if a comparison would cast a constant date among `operands` to a timestamp that cannot
+    /// represent it. PostgreSQL compares them without a cast.
+    pub(super) fn check_compared_dates(&self, operands: &[&mut Expr]) -> SqlResult<()> {
+        let is_timestamp =
+            |value: &&mut Expr| matches!(value.data_type, Type::Timestamp | Type::Timestamptz);
+        let is_too_late = |value: &&mut Expr| {
+            let date =
+                if let ExprKind::Cast { operand, .. } = &value.kind { &**operand } else { value };
+            matches!(date.as_constant(), Some(date @ Value::Date(_))
+                if cast_value(date.clone(), Type::Date, Type::Timestamp, &CompileContext::new(self.catalog)).is_err())
+        };
+        if operands.iter().any(is_timestamp)
+            && operands.iter().any(is_too_late)
+            && !self.is_binding_stored_text()
+        {
+            return Err(SqlError::unsupported(
+                "comparing a timestamp with a date after the year 294276",
+            ));
+        }
+        Ok(())
     }
 
     /// Casts `exprs` to their common type.

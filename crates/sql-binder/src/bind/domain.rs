@@ -1,15 +1,15 @@
 //! Binding of the constraints of a domain, as a call that returns the value or fails.
 
 use celldb_sql_catalog::{Domain, TypeDescriptor};
-use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type};
+use celldb_sql_types::{CastContext, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type};
 
 use super::call::get_types;
 use super::scope::{NamedColumn, Namespace};
 use super::{Binder, Clause};
 use crate::routine::{Callee, internal};
-use crate::tree::Expr;
+use crate::tree::{Expr, ExprKind};
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     /// Casts `value` to the base type of `domain`, and checks it unless it has that domain already.
     pub(super) fn cast_to_domain(
         &mut self,
@@ -34,6 +34,61 @@ impl Binder<'_> {
         self.has_nominal_array
             && descriptor.nominal_oid.is_none()
             && matches!(descriptor.data_type, Type::Array(_))
+    }
+
+    /// Rounds or pads the untyped `arguments` of the polymorphic call `resolved`, if an array of a domain
+    /// determines their type. The expressions of tables keep the values with which rows were stored.
+    pub(super) fn apply_element_modifier(
+        &mut self,
+        mut arguments: Vec<Expr>,
+        resolved: &ResolvedCall,
+    ) -> SqlResult<Vec<Expr>> {
+        use Type::{AnyArray, AnyCompatible, AnyCompatibleArray, AnyElement, Unknown};
+        if !self.has_nominal_array || self.is_in_table_expression() {
+            return Ok(arguments);
+        }
+        let declared_types = resolved.function.parameter_types.iter();
+        let (untyped, typed): (Vec<_>, Vec<_>) = (declared_types.zip(0..arguments.len()))
+            .filter(|(declared, _)| {
+                matches!(declared, AnyArray | AnyCompatible | AnyCompatibleArray | AnyElement)
+            })
+            .map(|(_, index)| index)
+            .partition(|&index| arguments[index].data_type == Unknown);
+        let typed = Vec::from_iter(typed.into_iter().map(|index| &arguments[index]));
+        let has_array = typed.iter().any(|value| matches!(value.data_type, Type::Array(_)));
+        let domain = self.find_common_domain(typed).filter(|_| has_array);
+        if let Some(domain) = domain.filter(|domain| domain.type_modifier != NO_TYPMOD) {
+            for index in untyped {
+                let (value, target) = (arguments[index].take(), resolved.argument_types[index]);
+                arguments[index] =
+                    self.cast(value, target, domain.type_modifier, CastContext::Assignment)?;
+            }
+        }
+        Ok(arguments)
+    }
+
+    /// Returns the domain of all `values`, or of their elements. An array of a domain has no type of
+    /// its own, so the expression that builds it determines this.
+    fn find_common_domain(&self, values: Vec<&Expr>) -> Option<&'a Domain> {
+        let find_domain = |value: &Expr| match &value.kind {
+            _ if !matches!(value.data_type, Type::Array(_)) => {
+                self.catalog.find_type_domain(value.get_type())
+            }
+            ExprKind::ArrayQuery(query) => {
+                self.catalog.find_type_domain(query.columns[0].get_type())
+            }
+            ExprKind::Subquery(query) => self.find_common_domain(query.list_outputs(0)),
+            ExprKind::Aggregate(call) if call.callee.get_name() == "array_agg" => {
+                self.find_common_domain(call.arguments.iter().collect())
+            }
+            ExprKind::Call { callee, arguments } if callee.get_name() == internal::ARRAY.name => {
+                self.find_common_domain(arguments.iter().collect())
+            }
+            _ => None,
+        };
+        let mut domains = values.into_iter().map(find_domain);
+        let first = domains.next()??;
+        domains.all(|domain| domain.is_some_and(|domain| domain.id == first.id)).then_some(first)
     }
 
     /// Rounds or pads a statement's `parameter` of a domain, whose value was decoded as the base type.

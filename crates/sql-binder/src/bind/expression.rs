@@ -214,10 +214,8 @@ impl Binder<'_> {
         self.subquery_depth += 1;
         let result = self.bind_typed_query(query);
         self.subquery_depth -= 1;
-        if let (Some(uses), Ok([column])) =
-            (&mut self.findings.usage.citext_uses, result.as_ref().map(|bound| &bound.columns[..]))
-        {
-            uses.record_query(query, column.data_type);
+        if let (Some(uses), Ok(bound)) = (&mut self.findings.usage.citext_uses, &result) {
+            uses.record_query(query, bound.get_column_types());
         }
         result
     }

@@ -280,6 +280,9 @@ impl Binder<'_> {
                 .filter(|&id| !is_unexpanded || self.catalog.find_relation_by_id(id).is_none()),
             _ => None,
         };
+        if let Some(array) = expr.get_operands().first() {
+            self.record_element_relation(array, element_relation_id);
+        }
         // Its fields would be the columns.
         let may_have_fields = function_name == "unnest"
             && expr.get_operands().iter().any(|array| array.data_type == Type::RECORD_ARRAY)
@@ -487,7 +490,7 @@ impl Binder<'_> {
         check_distinct_names(left_names.ranges.iter(), &right_names, self.catalog)?;
         let ranges = left_names.ranges.iter().chain(&right_names.ranges);
         let merged_names = match &join.condition {
-            JoinCondition::Using(names) => {
+            JoinCondition::Using(names, _) => {
                 for name in names {
                     let ids = list_relations_without_column(ranges.clone(), name);
                     self.record_missing_column(ids, name);
@@ -532,7 +535,12 @@ impl Binder<'_> {
             let left = take_join_column(&mut left_names, name, "left")?;
             let right = take_join_column(&mut right_names, name, "right")?;
             [&left, &right].into_iter().try_for_each(|column| self.record_column_use(column))?;
-            columns.push(self.merge_columns(join.kind, left.clone(), right.clone())?);
+            let merged = self.merge_columns(join.kind, left.clone(), right.clone())?;
+            if let Some(uses) = &mut self.findings.usage.citext_uses {
+                let ranges = Vec::from_iter(left_names.ranges.iter().chain(&right_names.ranges));
+                uses.joins.record_pair(join, [&left, &right, &merged], &ranges, self.catalog);
+            }
+            columns.push(merged);
             conditions.push(self.apply_operator("=", vec![left.expr, right.expr])?);
         }
         columns.extend(left_names.columns.into_iter().chain(right_names.columns));

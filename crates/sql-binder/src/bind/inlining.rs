@@ -114,6 +114,7 @@ impl Binder<'_> {
             replace(&mut self.parameters, Parameters::new(&types)),
             take(&mut self.modifying_tables),
             take(&mut self.row_parameters),
+            take(&mut self.row_array_parameters),
             take(&mut self.findings.eager_calls),
             self.function_queries.take(),
         );
@@ -133,6 +134,7 @@ impl Binder<'_> {
             self.parameters,
             self.modifying_tables,
             self.row_parameters,
+            self.row_array_parameters,
             self.findings.eager_calls,
             self.function_queries,
         ) = outer;

@@ -19,6 +19,7 @@ mod grouping;
 mod implication;
 mod inlining;
 mod insert;
+mod json_path;
 mod limits;
 mod locking;
 mod lookup;
@@ -45,6 +46,7 @@ mod subscript_assignment;
 mod table;
 mod transition_table;
 mod user_call;
+mod using_join;
 mod variable;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +57,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type};
 
 pub(crate) use call::check_plain_call;
 pub use call::{find_built_in_signature, find_declared_signature};
+pub(crate) use citext_use::find_compared_query;
 use common_table::VisibleTable;
 pub use inlining::bind_function_expression;
 use limits::TreeSize;
@@ -67,6 +70,7 @@ pub(crate) use row_shape::RowShape;
 pub use scope::Clause;
 use scope::Scope;
 pub use table::check_copied_column;
+pub(crate) use using_join::UsingJoins;
 pub use variable::{Shape, Variable};
 
 use crate::tree::{ColumnRef, Expr, ModifyingTable, Query, SourceId, Statement, Step};
@@ -112,6 +116,8 @@ pub struct Binder<'a> {
     record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
     /// The outputs of subqueries that are arrays of rows, each with the relation of those rows.
     row_arrays: Vec<(ColumnRef, Oid)>,
+    /// The same for the fields of `record` variables, by the index of their parameters.
+    row_array_parameters: BTreeMap<usize, Oid>,
     /// The address of the `*` of the enclosing `EXISTS (SELECT * ...)`, whose columns affect no result.
     unused_star_address: Option<usize>,
     /// The statement refers to `ctid`.
@@ -233,6 +239,7 @@ impl<'a> Binder<'a> {
 
             record_outputs: Vec::new(),
             row_arrays: Vec::new(),
+            row_array_parameters: BTreeMap::new(),
             unused_star_address: None,
             has_row_identifier: false,
             object_record_count: 0,

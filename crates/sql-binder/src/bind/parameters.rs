@@ -174,6 +174,12 @@ impl Parameters {
         entries.map(|(index, entry)| entry.create_reference(index)).collect()
     }
 
+    /// Returns the index and the type of each parameter that is described as a row type.
+    pub fn list_row_types(&self) -> impl Iterator<Item = (usize, TypeDescriptor)> {
+        let entries = self.entries.iter().enumerate().filter(|(_, entry)| entry.row_use_count > 0);
+        entries.filter_map(|(index, entry)| Some((index, entry.row_type?)))
+    }
+
     pub fn get_described_types(&self) -> Vec<Type> {
         self.entries
             .iter()

@@ -9,7 +9,7 @@ use super::call::create_internal_call;
 use super::object_name::has_records;
 use super::scope::{NamedColumn, Range, RangeKind};
 use crate::routine::{Callee, internal};
-use crate::tree::{ColumnRef, Expr, ExprKind, Query};
+use crate::tree::{ColumnRef, Expr, ExprKind, Query, Step};
 
 /// The routines whose resulting array has only the rows of their arguments.
 const ARRAY_BUILDERS: [&str; 13] = [
@@ -176,6 +176,7 @@ impl Binder<'_> {
                 };
                 return arrays.find(|(other, _)| is_same(other)).map(|&(_, id)| id);
             }
+            ExprKind::Parameter(index) => return self.row_array_parameters.get(index).copied(),
             ExprKind::ArrayQuery(query) => {
                 return query.columns[0].nominal_oid.map(get_row_type_owner);
             }
@@ -220,6 +221,17 @@ impl Binder<'_> {
             self.find_common_relation(outputs?)
         };
         query.columns.iter().enumerate().map(find_relation).collect()
+    }
+
+    /// Returns the columns of `step`, with [`ResultColumn::element_relation_id`].
+    pub fn describe_outputs(&self, step: &Step) -> Vec<ResultColumn> {
+        let mut columns = step.get_columns().to_vec();
+        if let Step::Query(query) = step {
+            for (column, id) in columns.iter_mut().zip(self.list_element_relations(query)) {
+                column.element_relation_id = id;
+            }
+        }
+        columns
     }
 
     /// `relation_ids` has an entry of [`Self::list_element_relations`] for each column of `range`.

@@ -86,6 +86,20 @@ impl Binder<'_> {
         expr
     }
 
+    /// Returns whether `node` compares a field, other than in the first level of a plain comparison,
+    /// whose order depends on its type.
+    pub(super) fn has_typed_comparison(&self, node: &Expr) -> bool {
+        let has_own_field = |value: &&Expr| {
+            let mut fields = self.list_fields(value).into_iter();
+            fields.any(|field| {
+                has_own_order(field.data_type) || !self.catalog.has_stored_order(field)
+            })
+        };
+        node.get_operands().iter().any(has_own_field)
+            && (self.keep_index_comparisons(node.clone()).get_operands().into_iter())
+                .any(|operand| find_arguments(operand, &internal::REPLACE_FIELD_TYPES).is_some())
+    }
+
     fn replace_field_types(&self, value: &mut Expr, kept_types: &[Type]) {
         if !has_records(value.data_type)
             || value.as_constant().is_some_and(Value::is_null)
@@ -137,8 +151,9 @@ impl Binder<'_> {
         &self,
         operands: impl IntoIterator<Item = &'e mut Expr>,
     ) -> SqlResult<bool> {
-        let mut operands =
-            Vec::from_iter(operands.into_iter().filter(|value| has_records(value.data_type)));
+        let mut operands = Vec::from_iter(operands);
+        self.check_compared_dates(&operands)?;
+        operands.retain(|value| has_records(value.data_type));
         let Some((first, others)) = operands.split_first() else { return Ok(false) };
         let Some(other) =
             others.iter().find(|other| self.find_dissimilar_fields(first, other).is_some())
@@ -154,6 +169,7 @@ impl Binder<'_> {
 
     /// Applies [`Self::prepare_comparison`] to the arguments of `call`, if it compares them.
     pub(super) fn prepare_comparing_call(&self, mut call: Expr) -> SqlResult<Expr> {
+        self.select_json_path_rule(&mut call);
         if let ExprKind::Call { callee, arguments } = &mut call.kind
             && arguments.iter().any(|argument| has_records(argument.data_type))
             && is_comparing_routine(callee)

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Bindings, BoundLiteral, Catalog, Item};
+use celldb_sql_catalog::{Bindings, BoundLiteral, Catalog, Item, Oid};
 use celldb_sql_types::{
     Category, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, build_record, format_text,
     parse_text, split_record,
 };
 
 use super::{Binder, Parameters};
+use crate::environment::Environment;
+use crate::tree::Expr;
 
 #[derive(Clone, Debug, Default)]
 pub struct Recording {
@@ -26,7 +28,11 @@ pub struct Recording {
     /// The text has `(value).*`, for which no binding lists the fields.
     pub(super) expands_row_value: bool,
     /// The positions of the row constructors with a `*`, whose text has no item for each field.
-    pub expanding_rows: Vec<u32>,
+    pub(super) expanding_rows: Vec<u32>,
+    /// The fields to which they are cast. Commit 84ff84c6 cannot print the text without one of these.
+    pub(super) expanded_fields: Vec<Item>,
+    /// A part of the text that commit 84ff84c6 would bind differently.
+    pub(super) new_feature: Option<&'static str>,
     /// The text is that of a view, whose row values can follow changes of their types.
     pub(crate) is_view: bool,
 }
@@ -119,8 +125,8 @@ impl Recording {
         self.bindings
     }
 
-    /// Returns the bindings of a definition that is created in the session `context`.
-    pub fn finish(&self, context: &dyn TimeContext) -> SqlResult<Arc<Bindings>> {
+    /// Returns the bindings of a definition that is created in the session of `environment`.
+    pub fn finish(&self, environment: &dyn Environment) -> SqlResult<Arc<Bindings>> {
         if self.has_ambiguous_literal {
             return Err(create_ambiguity_error());
         }
@@ -129,7 +135,13 @@ impl Recording {
                 "expanding a row value with .* in a stored definition",
             ));
         }
-        self.evaluate_time_literals(context).map(Arc::new)
+        let (host, mut bindings) =
+            (environment.get_host(), self.evaluate_time_literals(environment)?);
+        self.new_feature.map_or(Ok(()), |feature| host.check_upgrade_finished(feature))?;
+        if !host.is_upgrade_finished() {
+            bindings.dependencies.extend(&self.expanded_fields);
+        }
+        Ok(Arc::new(bindings))
     }
 
     /// Returns the bindings, with the values that the time literals have in the session `context`.
@@ -166,5 +178,25 @@ fn create_ambiguity_error() -> SqlError {
 impl Binder<'_> {
     pub(crate) fn get_recording(&mut self) -> Option<&mut Recording> {
         self.findings.usage.recording.as_deref_mut()
+    }
+
+    /// Follows the use of `relation_id` for the elements of `array`. Commit 84ff84c6 knows the elements
+    /// only of an array whose type names them.
+    pub(super) fn record_element_relation(&mut self, array: &Expr, relation_id: Option<Oid>) {
+        if relation_id.is_some()
+            && self.catalog.find_element_composite(array.get_type()).is_none()
+            && let Some(recording) = self.get_recording()
+        {
+            recording.new_feature = Some("a use of the fields of an array of rows");
+        }
+    }
+
+    /// Follows the binding of `node`. Commit 84ff84c6 ignores the types of some fields that it compares.
+    pub(crate) fn record_comparison(&mut self, node: &Expr) {
+        if self.has_typed_comparison(node)
+            && let Some(recording) = self.get_recording()
+        {
+            recording.new_feature = Some("this comparison of records");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps a view's literals and constructors of a row type valid when the type's columns change.
 
-use celldb_sql_catalog::{BoundFields, Catalog, Oid};
+use celldb_sql_catalog::{BoundFields, Catalog, Item, Oid};
 use celldb_sql_types::{
     SqlResult, TimeZone, Type, Value, build_record, format_text, parse_text, split_record,
 };
@@ -113,17 +113,19 @@ impl Binder<'_> {
         }
         let columns = self.catalog.list_columns(relation_id).into_iter();
         let column_ids = Vec::from_iter(columns.map(|(id, _)| id));
-        let mut can_drop_fields = false;
+        let columns = column_ids.iter().map(|&id| (relation_id, id));
         if let Some(recording) = self.get_recording()
             && recording.is_view
             && position != 0
         {
             let fields = BoundFields { relation_id, column_ids: column_ids.clone() };
             recording.bindings.fields.insert(position, fields);
-            can_drop_fields = !recording.expanding_rows.contains(&position);
-        }
-        if !can_drop_fields {
-            let columns = column_ids.into_iter().map(|id| (relation_id, id));
+            if recording.expanding_rows.contains(&position) {
+                recording
+                    .expanded_fields
+                    .extend(columns.map(|(id, field)| Item::Column(id, field)));
+            }
+        } else {
             self.findings.usage.table_columns.extend(columns);
         }
         Ok(value)

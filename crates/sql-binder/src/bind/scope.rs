@@ -135,7 +135,7 @@ pub(super) enum RangeKind {
     Label,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(super) struct NamedColumn {
     pub name: String,
     pub expr: Expr,
@@ -419,9 +419,12 @@ impl Binder<'_> {
         let column = self.resolve_column(table, name, position)?;
         match table {
             Some(table) => self.record_relation_reference(table, ReferenceKind::Columns),
-            None => self.record_name_use(position, |binder| {
-                NameUse::Column(binder.qualify_column(&column))
-            }),
+            None => {
+                self.record_merged_reference(&column, position);
+                self.record_name_use(position, |binder| {
+                    NameUse::Column(binder.qualify_column(&column))
+                });
+            }
         }
         Ok(column)
     }
@@ -571,6 +574,9 @@ impl Binder<'_> {
         let relation_ids = columns.iter().filter_map(|column| Some(column.origin?.0));
         self.findings.row_type_oids.extend(relation_ids.map(get_row_type_oid));
         self.count_nodes(columns.len())?;
+        if let (Some(uses), None) = (&mut self.findings.usage.citext_uses, table) {
+            uses.joins.record_star(&columns);
+        }
         self.record_name_use(position, |binder| {
             NameUse::Star(columns.iter().map(|column| binder.qualify_column(column)).collect())
         });

@@ -3,7 +3,7 @@
 
 use celldb_sql_catalog::ResultColumn;
 use celldb_sql_parser::ast::{self, ExprKind as Syntax, SelectItem};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::grouping::check_distinct_set_keys;
 use super::limits::check_list_length;
@@ -11,7 +11,7 @@ use super::naming::get_column_name;
 use super::scope::{NamedColumn, RangeKind};
 use super::table::check_copied_column;
 use super::{Binder, Clause, Locate};
-use crate::tree::{Expr, ExprKind, Query, QueryBody, Select};
+use crate::tree::{Expr, ExprKind, Grouping, Query, QueryBody, Select};
 
 impl Binder<'_> {
     /// Binds `syntax` with the trailing clauses of `query`, in a scope that the caller has entered.
@@ -40,6 +40,13 @@ impl Binder<'_> {
         select.from.iter_mut().for_each(|item| self.add_row_markers(item));
         select.grouping = self.bind_grouping(&select, keys, &syntax.grouping_sets, having)?;
         self.restrict_select(&mut select)?;
+        // As in PostgreSQL, the only group of a query without aggregates needs no row.
+        if let Some(Grouping { keys, having, .. }) = &select.grouping
+            && keys.is_empty()
+            && !select.outputs.iter().chain(having).any(|expr| expr.contains(&Expr::is_aggregate))
+        {
+            select.filter = Some(Expr::from_constant(Value::Bool(false), Type::Bool));
+        }
         self.bind_locking(&query.locking, &mut select)?;
         for (column, output) in columns.iter_mut().zip(&select.outputs) {
             column.data_type = output.data_type;
@@ -140,7 +147,9 @@ impl Binder<'_> {
                 let column = self
                     .bind_column(table.as_ref(), name, syntax.position)
                     .locate(syntax.position)?;
-
+                if let (Some(uses), None) = (&mut self.findings.usage.citext_uses, alias) {
+                    uses.joins.record_output(syntax.position, name);
+                }
                 (column.expr, column.origin)
             }
             _ => (self.bind_expr(syntax)?, None),

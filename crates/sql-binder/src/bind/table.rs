@@ -115,7 +115,10 @@ impl Binder<'_> {
     pub fn bind_table_rules(&mut self, table: &Table) -> SqlResult<TableRules> {
         let mut rules = TableRules::default();
         for (column_index, column) in table.columns.iter().enumerate() {
-            if let Some(domain) = self.catalog.get_column_domain(column) {
+            // The query that fills a table returns values of its domains.
+            if let Some(domain) =
+                self.catalog.get_column_domain(column).filter(|_| table.fill.is_none())
+            {
                 let value = Expr::from_table_column(SourceId::TARGET, table, column_index);
                 rules.domain_checks.push((column_index, self.check_domain_value(value, domain)?));
             }

@@ -294,6 +294,10 @@ impl<'a> Binder<'a> {
                 }
                 let mut candidate = candidates.swap_remove(index);
                 candidate.instantiate(call, &arguments, self)?;
+                for array in arguments.iter().filter(|value| value.data_type == Type::RECORD_ARRAY)
+                {
+                    self.record_element_relation(array, candidate.element_relation_id);
+                }
                 self.findings.usage.has_converted_arguments |= candidate.types != types;
                 self.record_call(call.name.position, candidate.describe_call(&types));
                 self.create_user_call(call, candidate, arguments).map(Some)

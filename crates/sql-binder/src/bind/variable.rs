@@ -103,6 +103,11 @@ impl Binder<'_> {
                     namespace.columns.extend(is_visible.then_some(column));
                 }
                 Shape::Row { ref columns, relation_id } => {
+                    self.row_array_parameters.extend(
+                        (first_index + 1..)
+                            .zip(columns.iter())
+                            .filter_map(|(index, field)| Some((index, field.element_relation_id?))),
+                    );
                     let fields = (first_index + 1..)
                         .zip(columns.iter())
                         .map(|(index, field)| create_column(&field.name, index, field.get_type()));

@@ -1,5 +1,7 @@
 //! Writes the [`Bindings`] of a text into it, so that it has the same meaning without them.
 
+use std::collections::BTreeMap;
+
 use celldb_sql_catalog::{Bindings, BoundCall, BoundLiteral, Catalog, PUBLIC_SCHEMA, ValueType};
 use celldb_sql_parser::{quote_identifier, quote_literal};
 use celldb_sql_types::{NO_TYPMOD, SqlResult, Type};
@@ -12,6 +14,8 @@ pub(super) struct BoundText<'a> {
     pub editor: TokenEditor<'a>,
     pub bindings: &'a Bindings,
     pub catalog: &'a Catalog,
+    /// The number of columns that each `*` stands for, by the index of its first token.
+    pub star_widths: BTreeMap<usize, usize>,
 }
 
 /// The implicit casts of arguments that are written out.
@@ -44,7 +48,12 @@ pub fn make_explicit(text: &str, bindings: &Bindings, catalog: &Catalog) -> SqlR
 
 impl<'a> BoundText<'a> {
     pub fn new(text: &'a str, bindings: &'a Bindings, catalog: &'a Catalog) -> SqlResult<Self> {
-        Ok(Self { editor: TokenEditor::new(text)?, bindings, catalog })
+        Ok(Self {
+            editor: TokenEditor::new(text)?,
+            bindings,
+            catalog,
+            star_widths: BTreeMap::new(),
+        })
     }
 
     /// Returns the text with all bindings but its ranges written into it.
@@ -82,7 +91,7 @@ impl<'a> BoundText<'a> {
     }
 
     pub(super) fn write_names(&mut self) -> SqlResult<()> {
-        let Self { editor, bindings, catalog } = self;
+        let Self { editor, bindings, catalog, .. } = self;
         for (&position, &id) in &bindings.types {
             let start = editor.find_token(position)?;
             if let Some(name) = catalog.find_type_name(id) {
@@ -126,7 +135,7 @@ impl<'a> BoundText<'a> {
     }
 
     fn write_literals(&mut self, is_selected: fn(&BoundLiteral) -> bool) -> SqlResult<()> {
-        let Self { editor, bindings, catalog } = self;
+        let Self { editor, bindings, catalog, .. } = self;
         for (&position, literal) in bindings.literals.iter().filter(|entry| is_selected(entry.1)) {
             let index = editor.find_token(position)?;
             let text = literal.format(catalog, |oid, kind| format_object_name(oid, kind, catalog));

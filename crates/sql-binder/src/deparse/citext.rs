@@ -11,7 +11,7 @@ use celldb_sql_parser::{parse_expression, parse_query, quote_identifier};
 use celldb_sql_types::{SqlError, SqlResult, check_interrupt};
 
 use super::token_editor::TokenEditor;
-use crate::bind::{Binder, Parameters};
+use crate::bind::{Binder, Parameters, UsingJoins, find_compared_query};
 
 pub(super) fn are_citext_operators_hidden(catalog: &Catalog) -> bool {
     catalog.find_citext_type().is_some() && !catalog.get_extension_qualifier().is_empty()
@@ -34,6 +34,10 @@ pub(super) fn qualify_citext_comparisons(
     }
     let mut editor = TokenEditor::new(&query)?;
     let uses = binder.findings.usage.citext_uses.unwrap_or_default();
+    if uses.joins.has_citext {
+        replace_using_clauses(&mut editor, &uses.joins)?;
+        return qualify_citext_comparisons(editor.apply_edits(), binder.parameters, catalog);
+    }
     let is_nullif = |(_, expr): &(&u32, &Expr)| matches!(expr.kind, ExprKind::NullIf(..));
     if uses.comparisons.iter().any(|entry| is_nullif(&entry)) {
         let mut next_index = usize::MAX;
@@ -154,6 +158,51 @@ fn write_comparison(editor: &mut TokenEditor, index: usize, comparison: &Expr) -
     Ok(())
 }
 
+/// `USING` cannot name an operator. All joins get `ON`, because one may use a column that another merges.
+fn replace_using_clauses(editor: &mut TokenEditor, joins: &UsingJoins) -> SqlResult<()> {
+    if joins.is_incomplete {
+        return Err(SqlError::unsupported(
+            "printing this JOIN USING of citext without the schema public in the search path",
+        )
+        .with_hint("Write the join with ON, or use celldb db export."));
+    }
+    for (&position, comparisons) in &joins.conditions {
+        let index = editor.find_token(position)?;
+        let condition = Vec::from_iter(comparisons.values().map(String::as_str)).join(" AND ");
+        editor.replace_tokens(index..=editor.skip_list(index), format!("ON ({condition})"));
+    }
+    for (&position, text) in &joins.references {
+        let index = editor.find_token(position)?;
+        editor.replace_tokens(index..=index, text.clone());
+    }
+    Ok(())
+}
+
+/// Folds the columns `field_indexes` of the subquery that follows the operator at `index`.
+fn fold_query_columns(
+    editor: &mut TokenEditor,
+    index: usize,
+    column_count: usize,
+    field_indexes: &[usize],
+) -> SqlResult<()> {
+    let start =
+        if editor.get_symbol(index) == "operator" { editor.skip_list(index) } else { index };
+    let open = (start..editor.count_tokens()).find(|&open| editor.get_symbol(open) == "(");
+    let open = open.ok_or_else(create_missing_operand_error)?;
+    let names = Vec::from_iter((1..=column_count).map(|number| format!("column{number}")));
+    let outputs =
+        names.iter().enumerate().map(|(index, name)| match field_indexes.contains(&index) {
+            true => format!("pg_catalog.lower({name}::pg_catalog.text)"),
+            false => name.clone(),
+        });
+    editor.insert_after(open, &format!("SELECT {} FROM (", Vec::from_iter(outputs).join(", ")));
+    editor.insert_before(
+        editor.skip_list(open - 1),
+        &format!(") AS compared ({})", names.join(", ")),
+    );
+    Ok(())
+}
+
 /// Gives the `NULLIF` at `index` a comparison that can name an operator. The call stays, because it
 /// names its column.
 fn expand_nullif(editor: &mut TokenEditor, index: usize) -> SqlResult<()> {
@@ -176,6 +225,9 @@ fn fold_row_fields(
     comparison: &Expr,
     field_indexes: &[usize],
 ) -> SqlResult<()> {
+    if let Some((fields, _)) = find_compared_query(comparison) {
+        fold_query_columns(editor, index, fields.len(), field_indexes)?;
+    }
     let mut comparison = comparison.clone();
     let operands = comparison.get_operands_mut();
     let preceding_tokens = (0..index).rev().map(|start| (start, index - 1));

@@ -6,6 +6,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ struct ViewPrinter<'a> {
     has_added_alias: bool,
     /// A reference could not be rewritten to one of `fresh_aliases`.
     has_stale_reference: bool,
+    /// See [`BoundText::list_narrowed_stars`].
+    narrowed_stars: BTreeMap<usize, Vec<bool>>,
     /// The `FROM` item that `write_own_table` has written.
     own_range_position: Option<u32>,
 }
@@ -160,6 +163,7 @@ impl<'a> ViewPrinter<'a> {
             fresh_aliases: BTreeMap::new(),
             has_added_alias: false,
             has_stale_reference: false,
+            narrowed_stars: BTreeMap::new(),
             own_range_position: None,
         })
     }
@@ -171,7 +175,7 @@ impl<'a> ViewPrinter<'a> {
     }
 
     fn write_own_table(&mut self, names: &OwnNames) -> SqlResult<()> {
-        let BoundText { editor, bindings, catalog } = &mut self.text;
+        let BoundText { editor, bindings, catalog, .. } = &mut self.text;
         let Some((&position, range)) = bindings.ranges.first_key_value() else { return Ok(()) };
         let table = catalog.get_table(range.relation_id)?;
         self.own_range_position = Some(position);
@@ -227,13 +231,19 @@ impl<'a> ViewPrinter<'a> {
             .map(|reference| reference.position.0)
             .collect();
         for (&position, name_use) in &names.uses {
+            if let NameUse::Star(columns) = name_use {
+                self.text.star_widths.insert(self.text.editor.find_token(position)?, columns.len());
+            }
+        }
+        self.narrowed_stars = self.text.list_narrowed_stars()?;
+        for (&position, name_use) in &names.uses {
             if matches!(name_use, NameUse::Column(_)) && aliased_positions.contains(&position) {
                 // The name is a whole row, which `write_fresh_aliases` has replaced.
                 continue;
             }
             if matches!(name_use, NameUse::Star(_)) && shadowed_positions.contains(&position) {
                 // The other `FROM` item could capture the names in a list.
-                self.has_star = true;
+                self.keep_star(self.text.editor.find_token(position)?);
             } else {
                 self.write_name_use(self.text.editor.find_token(position)?, name_use);
             }
@@ -343,11 +353,21 @@ impl<'a> ViewPrinter<'a> {
         }
     }
 
+    /// Leaves the `*` that starts at `index` in the text.
+    fn keep_star(&mut self, index: usize) {
+        self.has_star = true;
+        self.has_stale_reference |=
+            self.narrowed_stars.get(&index).is_some_and(|are_kept| are_kept.contains(&true));
+    }
+
     /// `index` is the first token of `*` or `range.*`, or the name in `TABLE name`.
     fn expand_star(&mut self, index: usize, columns: &[QualifiedColumn]) {
+        let are_kept = self.narrowed_stars.get(&index).into_iter().flatten().chain(repeat(&true));
+        let columns = columns.iter().zip(are_kept);
+        let columns =
+            Vec::from_iter(columns.filter_map(|(column, is_kept)| is_kept.then_some(column)));
         if columns.is_empty() || columns.iter().any(|column| column.is_ambiguous) {
-            self.has_star = true;
-            return;
+            return self.keep_star(index);
         }
         let merged_columns = columns.iter().filter(|column| column.range_name.is_none());
         self.used_names.extend(merged_columns.map(|column| column.name.clone()));

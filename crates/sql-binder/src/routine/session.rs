@@ -11,6 +11,7 @@ use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 use super::access::check_sequence_change;
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::environment::Environment;
+use crate::settings;
 use crate::{AdvisoryKey, AdvisoryRequest};
 
 /// A [`Builtin`] that statements call by name.
@@ -207,10 +208,10 @@ fn get_setting(
     };
     match environment.get_setting(name) {
         Some(value) => Ok(Value::Text(value)),
-        None if is_optional == [Value::Bool(true)] => Ok(Value::Null),
-        None => {
-            Err(sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\""))
+        None if is_optional == [Value::Bool(true)] && !settings::is_postgres_setting(name) => {
+            Ok(Value::Null)
         }
+        None => Err(settings::create_unknown_setting_error(name)),
     }
 }
 

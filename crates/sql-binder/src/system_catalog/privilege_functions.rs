@@ -162,6 +162,10 @@ fn test_privileges(
     let (mut privileges, mut options) = (Privileges::NONE, Privileges::NONE);
     for text in &keywords {
         let keyword = text.strip_suffix(" WITH GRANT OPTION");
+        // PostgreSQL 15 accepts the privilege of its former rules, which nobody has.
+        if keyword.unwrap_or(text) == "RULE" && valid.contains(Privileges::TRIGGER) {
+            continue;
+        }
         let privilege = Privileges::from_keyword(keyword.unwrap_or(text))
             .filter(|&privilege| valid.contains(privilege))
             .ok_or_else(|| create_keyword_error(text))?;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use celldb_sql_binder::settings::normalize_database_value;
-use celldb_sql_catalog::{CASE_MAPPING_SETTING, Catalog, Index, Object, Table};
+use celldb_sql_catalog::{
+    CASE_MAPPING_SETTING, Catalog, Index, Object, Table, USER_SCHEMA_SETTING,
+};
 use celldb_sql_parser::ast::{
     AlterAction, Collation, ColumnChange, Definition, SettingChange, TableElement,
     join_setting_values,
@@ -63,6 +65,9 @@ impl SchemaEditor<'_> {
         match change {
             SettingChange::ResetAll => settings.reset_all(),
             _ => self.change_stored_settings(&mut settings.values, change)?,
+        }
+        if settings.values.contains_key(USER_SCHEMA_SETTING) {
+            self.host.check_upgrade_finished(USER_SCHEMA_SETTING)?;
         }
         let old_offset = self.catalog.get_settings().get_transaction_id_offset();
         if settings.get_transaction_id_offset() < old_offset {

@@ -71,7 +71,9 @@ impl SchemaEditor<'_> {
         if !index.is_exclusion() {
             return Ok(());
         }
-        let Some(rule) = ExclusionRule::new(table, index, &self.describe_table(table)?)? else {
+        let Some(rule) =
+            ExclusionRule::new(table, index, &self.describe_table(table)?, &self.catalog)?
+        else {
             return Ok(());
         };
         let mut scan =

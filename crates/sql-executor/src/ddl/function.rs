@@ -76,6 +76,9 @@ impl SchemaEditor<'_> {
             let recording = record_return_clause(&function, &self.create_environment());
             function.body.bindings = Some(self.finish_body_recording(recording)?);
         }
+        if let Some(syntax) = function.body.tree.new_syntax {
+            self.host.check_upgrade_finished(syntax)?;
+        }
         let (id, is_polymorphic) = (function.id, function.is_polymorphic());
         self.edit_catalog().put_object(Object::Function(function));
         self.set_security_options(id, [(celldb_sql_parser::ast::SecurityOption::Definer, false)]);
@@ -262,6 +265,16 @@ impl SchemaEditor<'_> {
         name: &QualifiedName,
         input_types: Option<&[TypeName]>,
     ) -> SqlResult<&Function> {
+        self.resolve_signature(name, input_types, true)
+    }
+
+    /// Without `has_modes`, the `input_types` of a procedure may include those of its outputs.
+    fn resolve_signature(
+        &self,
+        name: &QualifiedName,
+        input_types: Option<&[TypeName]>,
+        has_modes: bool,
+    ) -> SqlResult<&Function> {
         let resolve_type = |type_name| Ok(self.catalog.resolve_value_type(type_name)?.0);
         let types = input_types
             .map(|names| names.iter().map(resolve_type).collect::<SqlResult<Vec<_>>>())
@@ -270,9 +283,9 @@ impl SchemaEditor<'_> {
         let mut functions = self.catalog.find_functions(name).into_iter().filter(|function| {
             let call_types =
                 || function.get_call_parameters().map(|parameter| &parameter.value_type);
-            types
-                .as_ref()
-                .is_none_or(|types| function.get_input_types() == *types || call_types().eq(types))
+            types.as_ref().is_none_or(|types| {
+                function.get_input_types() == *types || (!has_modes && call_types().eq(types))
+            })
         });
         match (functions.next(), functions.next()) {
             (Some(function), None) => Ok(function),
@@ -283,8 +296,8 @@ impl SchemaEditor<'_> {
 
     pub(super) fn resolve_code_object(&self, object: &CodeObject) -> SqlResult<Oid> {
         match object {
-            CodeObject::Function { kind, name, input_types } => {
-                let function = self.resolve_function(name, input_types.as_deref())?;
+            CodeObject::Function { kind, name, input_types, has_modes } => {
+                let function = self.resolve_signature(name, input_types.as_deref(), *has_modes)?;
                 match kind.filter(|&kind| kind != function.get_kind()) {
                     // As in PostgreSQL, only `DROP FUNCTION` rejects an aggregate.
                     Some(RoutineKind::Function) if function.aggregate.is_some() => Ok(function.id),

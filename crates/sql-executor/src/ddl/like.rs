@@ -17,6 +17,11 @@ use super::expression::create_column_reference;
 
 impl SchemaEditor<'_> {
     pub(super) fn resolve_source(&self, name: &QualifiedName) -> SqlResult<&Table> {
+        if self.catalog.find_type(name).is_some_and(|found| found.as_composite().is_some())
+            && self.catalog.find_relation(name).is_none()
+        {
+            return Err(SqlError::unsupported("LIKE with a composite type"));
+        }
         if let Relation::View(_) = self.resolve_relation(name)? {
             return Err(SqlError::unsupported("LIKE with a view"));
         }

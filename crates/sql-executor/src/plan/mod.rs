@@ -20,6 +20,7 @@ use celldb_transaction::TableLock;
 
 pub use self::cache::PlanCache;
 pub use self::normalize::is_data_statement;
+pub use self::preparation::SchemaStamp;
 pub use self::redaction::redact_literals;
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::ddl;
@@ -51,6 +52,7 @@ pub struct Plan {
     command: &'static str,
     parameter_types: Vec<Type>,
     described_types: Vec<Type>,
+    row_parameters: Vec<(usize, ResultColumn)>,
     columns: Vec<ResultColumn>,
     tables: TableUse,
     /// The locks on the relations that DDL or `LOCK TABLE` names.
@@ -134,6 +136,7 @@ impl Plan {
             command,
             parameter_types: declared_types.to_vec(),
             described_types: declared_types.to_vec(),
+            row_parameters: Vec::new(),
             columns: Vec::new(),
             tables: TableUse::default(),
             named_locks: Vec::new(),
@@ -215,9 +218,14 @@ impl Plan {
             None => PlanKind::Data(data),
         };
         catalog.describe_fields(&mut columns);
+        let (row_indexes, mut row_columns): (Vec<_>, Vec<_>) = (parameters.list_row_types())
+            .map(|(index, row_type)| (index, ResultColumn::from_type("", row_type)))
+            .unzip();
+        catalog.describe_fields(&mut row_columns);
         Ok(Self {
             parameter_types,
             described_types: parameters.get_described_types(),
+            row_parameters: row_indexes.into_iter().zip(row_columns).collect(),
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
             tables: findings.tables,
@@ -263,6 +271,12 @@ impl Plan {
     /// is the [`Type::Enum`] with its OID, as [`Type::from_oid`] gives for any user-defined type.
     pub fn get_described_types(&self) -> &[Type] {
         &self.described_types
+    }
+
+    /// Returns the fields of the parameter `index`, if a client sees it as a row type. Its value is text.
+    pub fn find_row_parameter(&self, index: usize) -> Option<&ResultColumn> {
+        let position = self.row_parameters.binary_search_by_key(&index, |entry| entry.0).ok()?;
+        Some(&self.row_parameters[position].1)
     }
 
     pub fn get_columns(&self) -> &[ResultColumn] {

@@ -1,10 +1,12 @@
 //! Fixes the meaning of a statement at the time when a session prepares it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::parse_statements;
-use celldb_sql_types::{SqlResult, SqlState, TimeContext, Type};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, Type};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Plan, PlanSource};
 use celldb_sql_binder::bind::{Parameters, Recording};
@@ -17,6 +19,34 @@ fn find_enum_id(literal: &BoundLiteral) -> Option<Oid> {
         Type::Enum(id) => Some(id),
         _ => None,
     }
+}
+
+/// The parts of a catalog whose change binds the text of a prepared statement again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SchemaStamp {
+    /// The objects that the statement names.
+    pub object_ids: Vec<Oid>,
+    /// Covers their existence, their columns and the search path. It is equal on all nodes.
+    pub hash: u64,
+}
+
+impl SchemaStamp {
+    pub fn matches_catalog(&self, catalog: &Catalog) -> bool {
+        hash_schema(&self.object_ids, catalog) == self.hash
+    }
+}
+
+/// An enum rewrites the text of the definitions that use its labels, so only columns count.
+fn hash_schema(object_ids: &[Oid], catalog: &Catalog) -> u64 {
+    let mut text = catalog.get_search_path().join("\0");
+    for &id in object_ids.iter().filter(|&&id| catalog.get_object(id).is_some()) {
+        text += &format!("\0\0{id}");
+        for column in catalog.get_row_columns(id) {
+            let type_oid = column.get_type().get_oid();
+            text += &format!("\0{} {type_oid} {}", column.name, column.type_modifier);
+        }
+    }
+    xxh3_64(text.as_bytes())
 }
 
 impl Plan {
@@ -53,25 +83,9 @@ impl Plan {
             objects.any(|object| matches!(object, Object::Enum(_)) && is_changed(object.get_id()))
         };
         let PlanSource::Statement(statement) = &self.source else { return Ok(None) };
-        if !self.is_data_statement()
-            || self.catalog.get_search_path() != catalog.get_search_path()
-            || (self.enum_literals.is_none() && !has_changed_enum())
-        {
+        if !self.is_data_statement() || (self.enum_literals.is_none() && !has_changed_enum()) {
             return Ok(None);
         }
-        let recorded = &self.get_recording(statement)?.bindings;
-        // An enum rewrites the text of the definitions that use its labels, so only columns count.
-        let is_replaced = |id| match catalog.get_object(id) {
-            Some(Object::Enum(_)) => false,
-            Some(_) => {
-                let list_columns = |catalog: &Catalog| -> Vec<_> {
-                    let columns = catalog.get_row_columns(id).into_iter();
-                    columns.map(|column| (column.name.clone(), column.get_type())).collect()
-                };
-                list_columns(&self.catalog) != list_columns(catalog)
-            }
-            None => self.catalog.get_object(id).is_some(),
-        };
         let is_label_renamed = |literal: &BoundLiteral| {
             let format = |catalog| literal.format(catalog, |oid, _| oid.to_string());
             format(&self.catalog) != format(catalog)
@@ -81,11 +95,21 @@ impl Plan {
         let is_renamed = self.enum_literals.is_some()
             || bindings.literals.values().any(is_label_renamed)
             || bindings.types.values().any(is_type_renamed);
-        if !is_renamed || recorded.list_object_ids().any(is_replaced) {
+        if !is_renamed || !self.create_schema_stamp()?.matches_catalog(catalog) {
             return Ok(None);
         }
         Self::with_bindings(Arc::clone(statement), &self.described_types, catalog, Some(bindings))
             .map(|plan| Some(Arc::new(plan)))
+    }
+
+    /// The plan must have [enum bindings](Self::find_enum_bindings).
+    pub fn create_schema_stamp(&self) -> SqlResult<SchemaStamp> {
+        let PlanSource::Statement(statement) = &self.source else {
+            return Err(SqlError::internal("a plan of COPY has no enum bindings"));
+        };
+        let ids = self.get_recording(statement)?.bindings.list_object_ids();
+        let object_ids = Vec::from_iter(BTreeSet::from_iter(ids));
+        Ok(SchemaStamp { hash: hash_schema(&object_ids, &self.catalog), object_ids })
     }
 
     /// Returns the values of the statement's enum literals and the ids of the enums that it names, or

@@ -12,7 +12,8 @@ use celldb_sql_binder::bind::{Binder, Parameters, check_copied_column};
 use celldb_sql_catalog::Catalog;
 
 /// Compiles the insert of one row, with a parameter for each listed column, or for every column that
-/// is not generated if there are none. [`Plan::get_columns`] lists them.
+/// is not generated if there are none. [`Plan::get_columns`] lists them. The parameter for a column
+/// with fields is the text of its value.
 ///
 /// The last row must be followed by [`compile_row_insert_completion`].
 pub fn compile_row_insert(copy: &CopyTarget, catalog: &Arc<Catalog>) -> SqlResult<Arc<Plan>> {
@@ -30,9 +31,12 @@ pub fn compile_row_insert(copy: &CopyTarget, catalog: &Arc<Catalog>) -> SqlResul
     let copy = CopyTarget { table: table.clone(), columns, filter: filter.clone() };
     let mut plan = compile_insert(create_insert(&copy), StatementRole::CopiedRow, catalog)?;
     let describe = |(column, &data_type): (&ColumnName, &Type)| {
-        ResultColumn::from_type(&column.name, data_type)
+        let descriptor = target.find_column(&column.name).map(|column| column.get_type());
+        let row_type = descriptor.filter(|&found| catalog.find_stored_composite(found).is_some());
+        ResultColumn::from_type(&column.name, row_type.unwrap_or(data_type.into()))
     };
     plan.columns = copy.columns.iter().zip(&plan.parameter_types).map(describe).collect();
+    catalog.describe_fields(&mut plan.columns);
     plan.source = PlanSource::RowInsert(copy);
     Ok(Arc::new(plan))
 }

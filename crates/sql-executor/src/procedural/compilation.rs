@@ -153,7 +153,7 @@ impl Interpreter<'_> {
             has_nominal_array: (bound.main.get_columns().iter())
                 .any(|column| binder.may_be_nominal_array(column.get_type())),
             procedure_id: binder.findings.procedure_id,
-            columns: bound.main.get_columns().into(),
+            columns: binder.describe_outputs(&bound.main).into(),
             statement: DataStatement::new(bound, &binder, catalog)?,
             read_ids: catalog.list_read_ids(),
             tables: binder.findings.tables,

@@ -79,7 +79,7 @@ impl Interpreter<'_> {
                 break Flow::Next;
             }
             has_iterated = true;
-            match self.run_instructions(instructions)? {
+            match self.run_iteration(&state, instructions)? {
                 Flow::Next => {}
                 Flow::Exit { label: target, is_continue }
                     if target.is_none() || target == label =>
@@ -101,6 +101,23 @@ impl Interpreter<'_> {
             self.frame.set_found(has_iterated);
         }
         Ok(flow)
+    }
+
+    #[inline]
+    fn run_iteration<'b>(
+        &mut self,
+        state: &LoopState,
+        instructions: &'b [Instruction],
+    ) -> SqlResult<Flow<'b>> {
+        let LoopState::Query(LoopQuery { query: Some(query), .. }) = state else {
+            return self.run_instructions(instructions);
+        };
+        let table_ids = &self.get_state().loop_table_ids;
+        let outer_count = table_ids.borrow().len();
+        table_ids.borrow_mut().extend(&query.table_ids);
+        let result = self.run_instructions(instructions);
+        table_ids.borrow_mut().truncate(outer_count);
+        result
     }
 
     fn start_loop(&mut self, label: Option<&str>, kind: &LoopKind) -> SqlResult<LoopState> {

@@ -66,6 +66,8 @@ pub(crate) struct ProceduralState {
     /// Names the running code, if that cannot run DDL.
     definition_refusal: Cell<Option<&'static str>>,
     idle_activations: IdleActivations,
+    /// The tables of the queries of the running loops.
+    loop_table_ids: RefCell<Vec<Oid>>,
     /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
     raised_error: RefCell<Option<SqlError>>,
     /// The value of `pg_trigger_depth`.

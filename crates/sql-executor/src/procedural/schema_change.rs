@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Catalog, Object, Oid};
+use celldb_sql_catalog::{Catalog, Object, Oid, Table};
 use celldb_sql_parser::ast::Definition;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use celldb_transaction::{TableLock, TableLockMode};
@@ -58,11 +58,7 @@ impl<'a> RunningStatement<'a> {
                 .iter()
                 .any(|lock| ancestor_ids.contains(&lock.table_id) || writes_partition(lock))
             {
-                return Err(sql_error!(
-                    OBJECT_IN_USE,
-                    "cannot change table \"{}\" because it is being used by active queries in this session",
-                    table.name
-                ));
+                return Err(create_use_error(table));
             }
             if self.list_key_tables().iter().any(|id| ancestor_ids.contains(id)) {
                 return Err(SqlError::unsupported(format!(
@@ -91,6 +87,14 @@ impl<'a> RunningStatement<'a> {
         }
         table_ids
     }
+}
+
+fn create_use_error(table: &Table) -> SqlError {
+    sql_error!(
+        OBJECT_IN_USE,
+        "cannot change table \"{}\" because it is being used by active queries in this session",
+        table.name
+    )
 }
 
 impl ProceduralState {
@@ -195,14 +199,20 @@ impl Interpreter<'_> {
             ));
         }
         let environment = &self.create_environment();
-        let Environment { catalog, host, running_statement, .. } = *environment;
+        let Environment { catalog, host, state, running_statement, .. } = *environment;
         if matches!(definition, Definition::Maintain { .. }) {
             return ddl::execute(definition, environment).map_err(remove_position);
         }
         host.check_writable(ddl::get_command(definition))?;
         let check_not_in_use =
             |id| running_statement.map_or(Ok(()), |outer| outer.check_not_in_use(id));
+        let layout_change_count = state.transaction_state.borrow().row_layout_changes.len();
         let tag = run_definition(definition, environment).map_err(remove_position)?;
+        for id in &state.transaction_state.borrow().row_layout_changes[layout_change_count..] {
+            if state.procedural.loop_table_ids.borrow().contains(id) {
+                return Err(create_use_error(catalog.get_table(*id)?));
+            }
+        }
         if ddl::find_skipped_temporary_table(definition, catalog).is_some() {
             return Ok(tag);
         }

@@ -73,6 +73,8 @@ self_cell!(
 /// A query between two fetches.
 pub(crate) struct SuspendedQuery {
     run: OwnedRun,
+    /// The tables that it names, those behind views included.
+    pub table_ids: Vec<Oid>,
     /// The tables whose rows it locks, which it finds again by their ids.
     locked_table_ids: Vec<Oid>,
     /// The number of the transaction's changes of row layouts that precede the query.
@@ -212,6 +214,7 @@ impl DataStatement {
             run: OwnedRun::try_new(plan, |variant| {
                 PlanRun::start(&variant.plan, self, parameters, environment)
             })?,
+            table_ids: self.table_locks.iter().map(|lock| lock.table_id).collect(),
             locked_table_ids: locks
                 .flat_map(|lock| self.catalog.list_subtree_ids(lock.table_id))
                 .collect(),

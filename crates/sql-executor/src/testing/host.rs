@@ -189,6 +189,10 @@ impl Host for TestHost<'_> {
 }
 
 impl SessionHost for TestHost<'_> {
+    fn is_upgrade_finished(&self) -> bool {
+        self.session.is_upgrade_finished
+    }
+
     fn get_transaction_time(&self) -> Timestamp {
         self.block.start_time
     }

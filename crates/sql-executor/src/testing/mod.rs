@@ -56,6 +56,7 @@ pub struct TestSession {
     /// the statement may still restart.
     pub raise_hook: Option<Box<dyn Fn() -> bool>>,
     pub plan_options: PlanOptions,
+    pub is_upgrade_finished: bool,
     pub space: Rc<WorkSpace>,
 }
 
@@ -135,6 +136,7 @@ impl TestSession {
             notices: RefCell::default(),
             raise_hook: None,
             plan_options: PlanOptions::default(),
+            is_upgrade_finished: true,
             space: Rc::default(),
         }
     }

@@ -1,23 +1,25 @@
-//! Enforcement of exclusion constraints.
+//! Enforcement of exclusion constraints, and of the unique indexes whose entries can differ for equal
+//! keys. Earlier releases have built those on records with a `citext` or `char` field.
 
 use std::cell::Cell;
 use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Index, IndexKeyValue, Object, Table};
+use celldb_sql_binder::{Binder, Parameters};
+use celldb_sql_catalog::{Catalog, Index, Object, Table};
 use celldb_sql_parser::ast::{Deferral, TriggerOperation};
 use celldb_sql_types::{
-    Context, Function, SqlError, SqlResult, Value, are_equal, count_steps, resolve_operator,
+    Context, Function, SqlError, SqlResult, Type, Value, are_equal, count_steps, resolve_operator,
     sql_error,
 };
 use celldb_transaction::{
-    AccessPath, Command, CommandKind, Direction, ExclusionCheck, IndexSchema, KeyRange, LockedRow,
-    RowFilter, RowId, ScanColumn, ScanSpec, TableSchema,
+    AccessPath, Command, CommandKind, Direction, ExclusionCheck, IndexSchema, KeyRange, KeySchema,
+    LockedRow, RowFilter, RowId, ScanColumn, ScanSpec, TableSchema,
 };
 
 use super::event_log::{Event, EventHeader, EventKind};
-use super::violation::{complete_violation, format_values};
+use super::violation::{complete_violation, format_key_names, format_values};
 use crate::environment::Environment;
 use crate::execution::Execution;
 use crate::table_schema::create_table_schema;
@@ -27,9 +29,9 @@ pub(crate) struct ExclusionRule {
     index: Index,
     index_number: usize,
     scan: Arc<ScanSpec>,
-    /// The number of leading keys that are compared with `=`.
+    /// The number of leading keys that are compared with `=`, and whose equal values have equal entries.
     prefix_length: usize,
-    /// For each later key, its operator, or `None` for `<>`.
+    /// For each later key, its operator, or `None` for `<>`. A unique index has none.
     operators: Vec<Option<&'static Function>>,
 }
 
@@ -70,6 +72,7 @@ impl ExclusionChecker {
                 table,
                 index,
                 &create_table_schema(table, environment.catalog)?,
+                environment.catalog,
             )?);
         }
         let rule = self.rules.iter().find(|rule| is_owner(&rule.index));
@@ -84,20 +87,42 @@ impl RowFilter for ConflictFilter {
     }
 }
 
+/// If `index` is unique and equal values of a key can have different entries, returns the number of
+/// leading keys by which a search can be narrowed.
+fn count_exact_keys(
+    table: &Table,
+    index: &Index,
+    schema: &IndexSchema,
+    catalog: &Catalog,
+) -> SqlResult<Option<usize>> {
+    let has_records = |key: &KeySchema| matches!(key.data_type, Type::Record | Type::RECORD_ARRAY);
+    if !index.is_unique || !schema.keys.iter().any(has_records) {
+        return Ok(None);
+    }
+    let bound = Binder::new(catalog, Parameters::default()).bind_index(table, index)?;
+    let count = bound.keys.iter().position(|key| !catalog.has_stored_equality(key.get_type()));
+    // A null can be neither the bound of a search nor the key of a lock.
+    Ok(count.map(|count| if index.options.are_nulls_equal { 0 } else { count }))
+}
+
 impl ExclusionRule {
-    /// Returns `None` unless `index` is an exclusion constraint.
+    /// Returns `None` if the entries of `index` enforce it.
     pub fn new(
         table: &Table,
         index: &Index,
         schema: &Arc<TableSchema>,
+        catalog: &Catalog,
     ) -> SqlResult<Option<Arc<Self>>> {
         let index_number = schema.indexes.iter().position(|stored| stored.id == index.id);
-        let Some(index_number) = index_number.filter(|_| index.is_exclusion()) else {
-            return Ok(None);
-        };
+        let Some(index_number) = index_number else { return Ok(None) };
         let mut elements = index.get_exclusion_elements().to_vec();
         elements.sort_by_key(|element| element.key_index);
-        let prefix_length = elements.iter().take_while(|element| element.operator == "=").count();
+        let prefix_length =
+            match count_exact_keys(table, index, &schema.indexes[index_number], catalog)? {
+                Some(count) => count,
+                None if elements.is_empty() => return Ok(None),
+                None => elements.iter().take_while(|element| element.operator == "=").count(),
+            };
         let mut operators = Vec::new();
         for (element, key) in
             elements.iter().zip(&schema.indexes[index_number].keys).skip(prefix_length)
@@ -128,6 +153,11 @@ impl ExclusionRule {
         self.scan.path
     }
 
+    /// Returns whether the rule only adds to a unique index.
+    pub fn is_unique(&self) -> bool {
+        self.index.is_unique
+    }
+
     pub fn list_used_columns(&self) -> impl Iterator<Item = usize> {
         self.scan.columns.iter().map(|column| column.column_index)
     }
@@ -142,7 +172,9 @@ impl ExclusionRule {
             return Ok(None);
         }
         let key = self.get_schema().keys.iter().map(|key| key.evaluate(row, context));
-        Ok(Some(key.collect::<SqlResult<Vec<_>>>()?).filter(|key| !key.iter().any(Value::is_null)))
+        let are_nulls_equal = self.is_unique() && self.index.options.are_nulls_equal;
+        Ok(Some(key.collect::<SqlResult<Vec<_>>>()?)
+            .filter(|key| are_nulls_equal || !key.iter().any(Value::is_null)))
     }
 
     fn have_conflict(
@@ -153,14 +185,17 @@ impl ExclusionRule {
     ) -> SqlResult<bool> {
         for (index, key) in self.get_schema().keys.iter().enumerate() {
             let (left, right) = (&left[index], &right[index]);
-            let is_true =
-                match index.checked_sub(self.prefix_length).map(|index| self.operators[index]) {
-                    None => are_equal(left, right, key.data_type),
-                    Some(None) => !are_equal(left, right, key.data_type),
-                    Some(Some(operator)) => {
-                        operator.call(&[left.copy(), right.copy()], context)? == Value::Bool(true)
-                    }
-                };
+            let is_true = match index
+                .checked_sub(self.prefix_length)
+                .and_then(|index| self.operators.get(index))
+            {
+                None if left.is_null() || right.is_null() => left.is_null() == right.is_null(),
+                None => are_equal(left, right, key.data_type),
+                Some(None) => !are_equal(left, right, key.data_type),
+                Some(Some(operator)) => {
+                    operator.call(&[left.copy(), right.copy()], context)? == Value::Bool(true)
+                }
+            };
             if !is_true {
                 return Ok(false);
             }
@@ -234,15 +269,16 @@ impl ExclusionRule {
         } else {
             self.compute_key(row, environment)?
         };
-        let (Some(key), Some(constraint)) = (key, &self.index.constraint) else { return Ok(()) };
-        let deferral = self.index.get_deferral();
-        if deferral == Deferral::NotDeferrable {
+        let (Some(key), deferral) = (key, self.index.get_deferral()) else { return Ok(()) };
+        let Some(constraint) =
+            self.index.constraint.as_ref().filter(|_| deferral != Deferral::NotDeferrable)
+        else {
             let own_id = &|| Ok(Some(old_row.map(|old| old.row_id)));
             return self.raise_violation(
                 self.find_conflict(&key, own_id, false, command, environment)?,
                 environment,
             );
-        }
+        };
         let header = EventHeader {
             kind: EventKind::ExclusionKey,
             operation: TriggerOperation::Insert,
@@ -357,26 +393,17 @@ impl ExclusionRule {
         is_stored: bool,
         context: &dyn Context,
     ) -> SqlError {
-        let names =
-            Vec::from_iter(self.index.list_declared_keys().into_iter().map(
-                |key| match &key.value {
-                    IndexKeyValue::Column(id) => {
-                        table.get_column(*id).map_or("", |column| &column.name)
-                    }
-                    IndexKeyValue::Expression(stored) => &stored.text,
-                },
-            ));
+        let names = format_key_names(table, &self.index);
         let [own_key, other_key] = conflict.keys.each_ref().map(|key| {
-            let values = self
-                .index
-                .get_exclusion_elements()
-                .iter()
-                .map(|element| key[element.key_index].copy());
-            format!("({})=({})", names.join(", "), format_values(&Vec::from_iter(values), context))
+            let values = match self.index.get_exclusion_elements() {
+                [] => key.clone(),
+                elements => elements.iter().map(|element| key[element.key_index].copy()).collect(),
+            };
+            format!("({names})=({})", format_values(&values, context))
         });
         let name = &self.index.name;
         let error = match is_stored {
-            _ if self.index.is_deferrable_key() => sql_error!(
+            _ if self.index.is_deferrable_key() || self.is_unique() => sql_error!(
                 UNIQUE_VIOLATION,
                 "duplicate key value violates unique constraint \"{name}\""
             )

@@ -183,9 +183,9 @@ impl Insert {
         let (command, context) = (execution.get_command()?, &execution.environment);
         let request = clause.update.as_ref().map(|update| update.change.lock_request.clone());
         for (path, condition) in &clause.arbiters {
-            if let Some(rule) =
-                self.writer.exclusion_rules.iter().find(|rule| rule.get_path() == *path)
-            {
+            let rule = self.writer.exclusion_rules.iter().find(|rule| rule.get_path() == *path);
+            // `DO UPDATE` needs an equal entry. For another equal key, the insert fails.
+            if let Some(rule) = rule.filter(|rule| !rule.is_unique() || clause.update.is_none()) {
                 if rule.rejects_row(row, execution)? {
                     return Ok(Some(KeyConflict { locked_row: None }));
                 }

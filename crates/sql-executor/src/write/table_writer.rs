@@ -72,7 +72,9 @@ impl TargetCompiler<'_, '_> {
             rules,
             keys: KeyWatcher::new(catalog, table, operation, &written_columns)?,
             exclusion_rules: (table.indexes.iter())
-                .filter_map(|index| ExclusionRule::new(table, index, &self.schema).transpose())
+                .filter_map(|index| {
+                    ExclusionRule::new(table, index, &self.schema, catalog).transpose()
+                })
                 .collect::<SqlResult<_>>()?,
         })
     }

@@ -1,7 +1,9 @@
 //! The errors of violated constraints, with PostgreSQL's fields.
 
 use celldb_sql_catalog::{Catalog, Index, IndexKeyValue, Oid, Table};
-use celldb_sql_types::{Context, SqlError, SqlResult, Value, format_text, sql_error};
+use celldb_sql_types::{
+    Context, SqlError, SqlResult, Value, format_text, quote_identifier, sql_error,
+};
 use celldb_transaction::{AccessPath, KeySchema, TableSchema};
 
 /// PostgreSQL's limit for each value of a failing row.
@@ -111,12 +113,8 @@ pub(super) fn create_unique_violation(
             schema.indexes[number].keys.iter().map(compute_value).collect::<SqlResult<_>>()?
         }
     };
-    let names = Vec::from_iter(index.keys.iter().map(|key| match &key.value {
-        IndexKeyValue::Column(id) => table.get_column(*id).map_or("", |column| &column.name),
-        IndexKeyValue::Expression(stored) => &stored.text,
-    }));
-    let detail =
-        format!("Key ({})=({}) already exists.", names.join(", "), format_values(&key, context));
+    let (names, values) = (format_key_names(table, index), format_values(&key, context));
+    let detail = format!("Key ({names})=({values}) already exists.");
     let error = sql_error!(
         UNIQUE_VIOLATION,
         "duplicate key value violates unique constraint \"{}\"",
@@ -135,6 +133,17 @@ pub(super) fn create_triggered_change_error(verb: &str) -> SqlError {
     .with_hint(
         "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.",
     )
+}
+
+/// Formats the keys of `index` for the detail of an error.
+pub(super) fn format_key_names(table: &Table, index: &Index) -> String {
+    let names = index.list_declared_keys().into_iter().map(|key| match &key.value {
+        IndexKeyValue::Column(id) => {
+            quote_identifier(table.get_column(*id).map_or("", |column| &column.name))
+        }
+        IndexKeyValue::Expression(stored) => stored.text.as_str().into(),
+    });
+    Vec::from_iter(names).join(", ")
 }
 
 /// Formats the values of a key for the detail of an error.

@@ -246,3 +246,52 @@ fn prints_an_equivalent_view_over_an_unexpanded_array_of_rows() {
         assert_eq!(document.matches(r#"{"id":1,"amount":500}"#).count(), 2, "{definition}");
     }
 }
+
+#[test]
+fn prints_a_row_with_a_star_without_the_dropped_fields() {
+    for dropped in ["first", "id", "note", "last", "id, DROP note", "first, DROP id, DROP note"] {
+        let mut session = TestSession::new(&format!(
+            "CREATE TABLE source AS SELECT 1 AS id, 'a' AS note;
+             CREATE TABLE target (first int, id int, note text, last int);
+             CREATE VIEW converted AS SELECT to_json(ROW(7, source.*, 8)::target) FROM source;
+             ALTER TABLE target DROP {dropped}, ADD extra int"
+        ));
+        let definition = session.query_rows("SELECT pg_get_viewdef('converted')").concat();
+        assert_eq!(
+            session.query_rows(&definition),
+            session.query_rows("TABLE converted"),
+            "{dropped}"
+        );
+    }
+}
+
+/// PostgreSQL compares the operands of such a text as `text`, unless it names an operator or folds them.
+#[test]
+fn prints_joins_and_subqueries_of_citext_for_an_empty_search_path() {
+    let mut session = TestSession::new(
+        "CREATE EXTENSION citext;
+         CREATE TABLE a (id int, email citext); INSERT INTO a VALUES (1, 'ann'), (2, 'bob');
+         CREATE TABLE b (id bigint, email citext); INSERT INTO b VALUES (1, 'Ann'), (3, 'Eve');
+         CREATE TABLE c (email citext); INSERT INTO c VALUES ('EVE')",
+    );
+    for query in [
+        "SELECT * FROM a JOIN b USING (email, id)",
+        "SELECT * FROM a NATURAL RIGHT JOIN b",
+        "SELECT email, count(*) FROM a FULL JOIN b USING (email) GROUP BY email",
+        "SELECT email, id FROM a FULL JOIN b USING (id, email) JOIN c USING (email) WHERE email > 'a'",
+        "SELECT id FROM a WHERE (id, email) IN (SELECT id, email FROM b)",
+        "SELECT id FROM a WHERE (email, id) = (SELECT email, id FROM b WHERE b.id = a.id)",
+        "SELECT id FROM a WHERE ('ANN', id) <> ALL (SELECT email, id FROM b)",
+    ] {
+        session.query_rows(&format!("CREATE VIEW selected AS {query}; SET search_path = ''"));
+        let definition = session.query_rows("SELECT pg_get_viewdef('public.selected')").concat();
+        let has_rules = definition.contains("OPERATOR(public.=)") || definition.contains("lower(");
+        assert!(has_rules && !definition.contains("USING"), "{definition}");
+        let [mut actual, mut expected] =
+            [&*definition, "TABLE public.selected"].map(|text| session.query_rows(text));
+        actual.sort();
+        expected.sort();
+        assert_eq!(actual, expected, "{definition}");
+        session.query_rows("RESET search_path; DROP VIEW selected");
+    }
+}

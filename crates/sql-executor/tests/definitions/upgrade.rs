@@ -1,6 +1,6 @@
 //! Databases whose catalogs have format version 1 or 2.
 
-use celldb_sql_catalog::{Object, StoredQuery};
+use celldb_sql_catalog::{Catalog, Object, StoredQuery};
 use celldb_sql_executor::testing::TestSession;
 use celldb_sql_types::SqlState;
 
@@ -320,4 +320,101 @@ fn keeps_the_record_comparisons_of_indexes() {
         |predicate| format!("CREATE UNIQUE INDEX ON customer (id) WHERE {predicate}");
     assert_failure(&mut session, &create_unique("first <> last"), SqlState::FEATURE_NOT_SUPPORTED);
     session.query_rows(&create_unique("(first).mailbox <> (last).mailbox"));
+}
+
+#[test]
+fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_is_finished() {
+    let mut session = TestSession::new(
+        "CREATE TYPE state AS ENUM ('open', 'due'); CREATE TYPE step AS (state state);
+         CREATE TYPE flow AS (step step); CREATE TABLE payment (id int, first flow, last flow);
+         CREATE TABLE source (id int, note text); CREATE TABLE target (LIKE source);
+         CREATE FUNCTION get_first(anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT $1[1]'",
+    );
+    let rows = "ARRAY(SELECT source FROM source)";
+    let create_function =
+        |name, body| format!("CREATE FUNCTION {name}() RETURNS void LANGUAGE plpgsql AS '{body}'");
+    let statements = [
+        format!("CREATE VIEW ids AS SELECT id FROM unnest({rows})"),
+        format!("CREATE MATERIALIZED VIEW stored_ids AS SELECT id FROM unnest({rows})"),
+        format!("CREATE POLICY known ON payment USING (EXISTS (SELECT FROM unnest({rows})))"),
+        "CREATE FUNCTION get_id(item source) RETURNS int RETURN (get_first(ARRAY[item])).id"
+            .to_owned(),
+        format!("CREATE VIEW first_id AS SELECT id FROM get_first({rows})"),
+        "ALTER TABLE payment ADD CHECK (first < last)".to_owned(),
+        "CREATE VIEW ordered AS SELECT first < last FROM payment".to_owned(),
+        create_function("leave", "<<outer>> BEGIN EXIT outer; END"),
+        create_function(
+            "reset",
+            "BEGIN ALTER TABLE source ALTER note SET COMPRESSION default; END",
+        ),
+        "ALTER DATABASE test SET celldb.user_schema = shop".to_owned(),
+    ];
+    let database_name = session.query_rows("SELECT current_database()").concat();
+    let statements = statements.map(|text| text.replace(" test ", &format!(" {database_name} ")));
+    session.is_upgrade_finished = false;
+    for statement in &statements {
+        let error = session.run_sql(statement).expect_err(statement);
+        assert!(error.message.contains("during an upgrade"), "{statement}: {error}");
+    }
+    session.query_rows(&format!(
+        "SELECT id FROM unnest({rows}); DO '<<outer>> BEGIN EXIT outer; END';
+         CREATE VIEW steps AS SELECT state FROM unnest(ARRAY[ROW('open')::step]);
+         CREATE VIEW changes AS SELECT (first).step < (last).step, to_json(payment) FROM payment;
+         CREATE VIEW converted AS SELECT to_json(ROW(source.*)::target) FROM source"
+    ));
+    assert_failure(
+        &mut session,
+        "ALTER TABLE target DROP note",
+        SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
+    );
+    session.is_upgrade_finished = true;
+    for statement in &statements {
+        session.query_rows(statement);
+    }
+}
+
+#[test]
+fn enforces_an_old_unique_index_on_records_with_citext() {
+    let mut session = TestSession::new(
+        "CREATE EXTENSION citext; CREATE TYPE contact AS (email citext);
+         CREATE TABLE customer (shop int, email citext, note text);
+         CREATE INDEX ON customer (shop, (ROW(email)::contact))",
+    );
+    let make_unique = session.run_with_host(|host, catalog| {
+        let (mut edited, table_id) =
+            (Catalog::clone(catalog), catalog.get_tables().next().unwrap().id);
+        edited.update_table(table_id, |table| {
+            table.indexes[0].is_unique = true;
+            Ok(())
+        })?;
+        host.save_catalog(&edited, catalog)
+    });
+    make_unique.unwrap();
+    session.query_rows(
+        "INSERT INTO customer VALUES (1, 'ann'), (1, 'bob'), (2, 'Ann'), (NULL, 'ANN')",
+    );
+    let upsert = |email| {
+        format!(
+            "INSERT INTO customer VALUES (1, '{email}')
+             ON CONFLICT (shop, (ROW(email)::contact)) DO UPDATE SET note = 'seen'"
+        )
+    };
+    for statement in [
+        "INSERT INTO customer VALUES (1, 'Ann')",
+        "INSERT INTO customer VALUES (3, 'eve'), (3, 'EVE')",
+        "UPDATE customer SET email = 'ANN' WHERE email = 'bob'",
+        "UPDATE customer SET shop = 1 WHERE shop = 2",
+        &upsert("Ann"),
+    ] {
+        assert_failure(&mut session, statement, SqlState::UNIQUE_VIOLATION);
+    }
+    session.query_rows(&upsert("ann"));
+    session.query_rows(
+        "INSERT INTO customer VALUES (1, 'BOB') ON CONFLICT DO NOTHING;
+         UPDATE customer SET email = 'Bob' WHERE email = 'bob'",
+    );
+    let rows =
+        session.query_rows("SELECT email || coalesce(note, '') FROM customer WHERE shop = 1");
+    assert_eq!(rows.len(), 2, "{rows:?}");
+    assert!(rows.contains(&"annseen".to_owned()) && rows.contains(&"Bob".to_owned()), "{rows:?}");
 }

@@ -108,9 +108,18 @@ fn reads_stored_documents_like_parsed_ones() {
 
 /// PostgreSQL also searches the earlier members, but stored index entries depend on this result.
 #[test]
-fn json_path_follows_only_the_last_repeated_key() {
-    let document = r#"'{"a": {"b": 1}, "a": {"c": 2}}'::json"#;
-    let paths = format!("SELECT {document} #>> '{{a,b}}', {document} #>> '{{a,c}}'");
-    let mut session = TestSession::new("CREATE TABLE t (d json)");
-    assert_eq!(session.query_rows(&paths), session.query_rows("SELECT NULL::text, '2'::text"));
+fn json_path_of_an_indexed_table_follows_only_the_last_repeated_key() {
+    let mut session = TestSession::new(
+        r#"CREATE TABLE t (d json); INSERT INTO t VALUES ('{"a": {"b": 1}, "a": {"c": 2}}')"#,
+    );
+    let count_matches = "SELECT count(*) FROM t WHERE d #>> '{a,b}' = '1'";
+    assert_eq!(session.query_rows(count_matches), ["1"]);
+    session.query_rows("CREATE INDEX ON t ((d #>> '{a,b}'))");
+    assert_eq!(session.query_rows(count_matches), ["0"]);
+    session.plan_options.enable_sequential_scan = false;
+    for command in ["SELECT count(*) FROM t", "DELETE FROM t"] {
+        let plan = session.query_rows(&format!("EXPLAIN {command} WHERE d #>> '{{a,b}}' = '1'"));
+        assert!(plan.concat().contains("Index Cond"), "{plan:?}");
+    }
+    assert_eq!(session.query_rows("DELETE FROM t WHERE d #>> '{a,b}' IS NULL RETURNING 1"), ["1"]);
 }

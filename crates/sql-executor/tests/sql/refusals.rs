@@ -156,3 +156,26 @@ fn refuses_to_rename_a_label_that_a_record_or_a_running_statement_holds() {
     }
     session.run_sql("SELECT rename_label()").unwrap();
 }
+
+#[test]
+fn names_the_features_of_valid_statements_that_it_lacks() {
+    let mut session = TestSession::new(
+        "CREATE TABLE item (id int); CREATE TYPE price AS (amount int);
+         CREATE DOMAIN cents AS int CONSTRAINT is_positive CHECK (VALUE > 0)",
+    );
+    for statement in [
+        "ALTER TABLE item ALTER id RESET (n_distinct)",
+        "COMMENT ON CONSTRAINT is_positive ON DOMAIN cents IS 'minor units'",
+        "CREATE TABLE draft (LIKE price)",
+        "SELECT interval 'P00010203T040506'",
+        "SELECT interval 'P1DT0405'",
+        "SELECT int4mul(6, 7)",
+        "SELECT date '400000-01-01' > timestamp '2026-05-01'",
+        "CREATE FUNCTION is_void(anycompatiblerange) RETURNS bool LANGUAGE sql AS 'SELECT true'",
+        "SELECT current_setting('autovacuum_naptime')",
+        "SELECT current_setting('max_connections', true)",
+        "SELECT current_setting('bgwriter_delay')",
+    ] {
+        assert_unsupported(&mut session, statement);
+    }
+}

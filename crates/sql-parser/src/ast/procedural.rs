@@ -17,6 +17,8 @@ pub struct Body {
     pub has_dynamic_statement: bool,
     /// The first variable that is assigned although it is `CONSTANT`. A stored body may have one.
     pub assigned_constant: Option<String>,
+    /// Syntax in the text that commit 84ff84c6 refuses. It could not load a catalog with this body.
+    pub new_syntax: Option<&'static str>,
     /// The approximate memory of `block`.
     pub byte_count: usize,
 }

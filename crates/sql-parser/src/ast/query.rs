@@ -145,7 +145,8 @@ pub enum JoinCondition {
     /// `CROSS JOIN`.
     None,
     On(Expr),
-    Using(Vec<String>),
+    /// With the position of the keyword.
+    Using(Vec<String>, Position),
     /// The positions of the keyword `NATURAL` and of the last token of the right operand.
     Natural {
         keyword: Position,

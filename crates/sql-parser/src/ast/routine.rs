@@ -180,6 +180,8 @@ pub enum CodeObject {
         kind: Option<RoutineKind>,
         name: QualifiedName,
         input_types: Option<Vec<TypeName>>,
+        /// A parameter is written with `IN`, `OUT`, `INOUT` or `VARIADIC`.
+        has_modes: bool,
     },
     Trigger {
         name: String,

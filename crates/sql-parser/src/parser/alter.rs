@@ -146,6 +146,10 @@ impl Parser<'_> {
 
     fn parse_column_tuning(&mut self) -> SqlResult<ColumnChange> {
         self.expect("set")?;
+        if self.accept_sequence(&["compression", "default"]) {
+            self.new_syntax = Some("SET COMPRESSION DEFAULT in a function");
+            return Ok(ColumnChange::SetStorageParameter);
+        }
         self.parse_label()?;
         self.parse_option_value().map(|_| ColumnChange::SetStorageParameter)
     }
@@ -171,6 +175,7 @@ impl Parser<'_> {
             Ok(ColumnChange::DropIdentity { if_exists: self.parse_if_exists() })
         } else {
             self.refuse(&["drop", "expression"], "ALTER COLUMN ... DROP EXPRESSION")?;
+            self.refuse_keywords("ALTER COLUMN ...", &["reset", "options"])?;
             self.parse_identity_change()
         }
     }

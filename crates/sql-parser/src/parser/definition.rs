@@ -281,6 +281,12 @@ impl Parser<'_> {
         let name = self.parse_name_parts(Self::parse_label)?.join(".");
         let value = self.parse_clause(&["="], Self::parse_option_value)?;
         let is_valid = match value {
+            _ if ["buffering", "gin_pending_list_limit", "user_catalog_table"]
+                .contains(&&*name) =>
+            {
+                self.new_syntax = Some("this storage parameter in a function");
+                true
+            }
             Some(value) if name == "fillfactor" => matches!(value.parse(), Ok(10..=100u8)),
             _ => STORAGE_PARAMETER_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
         };
@@ -361,6 +367,9 @@ impl Parser<'_> {
         } else if self.accept("constraint") {
             let name = self.parse_identifier()?;
             self.expect("on")?;
+            if !matches!(self.peek_symbol(1), "is" | ".") {
+                self.refuse(&["domain"], "COMMENT ON a constraint of a domain")?;
+            }
             CommentTarget::Constraint { table: self.parse_name()?, name }
         } else if self.is_at_code_object() {
             let kind = self.parse_label()?;

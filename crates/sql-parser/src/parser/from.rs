@@ -58,10 +58,11 @@ impl Parser<'_> {
         if self.accept("on") {
             return self.parse_expression().map(JoinCondition::On);
         }
+        let position = self.get_position();
         self.expect("using")?;
         let column_names = self.parse_parenthesized_list(Self::parse_identifier)?;
         self.refuse(&["as"], "an alias for JOIN ... USING")?;
-        Ok(JoinCondition::Using(column_names))
+        Ok(JoinCondition::Using(column_names, position))
     }
 
     fn parse_from_primary(&mut self) -> SqlResult<FromItem> {

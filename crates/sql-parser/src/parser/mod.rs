@@ -57,6 +57,8 @@ pub(crate) struct Parser<'a> {
     deepest: usize,
     /// A modification or a locking clause has been parsed.
     writes_rows: bool,
+    /// See [`Body::new_syntax`](crate::ast::procedural::Body::new_syntax).
+    new_syntax: Option<&'static str>,
 }
 
 impl<'a> Parser<'a> {
@@ -90,7 +92,15 @@ impl<'a> Parser<'a> {
                 .with_hint("Split the query, or pass its data with COPY or in array parameters.")
                 .with_position(1));
         }
-        let mut parser = Self { text, tokens, index: 0, depth: 0, deepest: 0, writes_rows: false };
+        let mut parser = Self {
+            text,
+            tokens,
+            index: 0,
+            depth: 0,
+            deepest: 0,
+            writes_rows: false,
+            new_syntax: None,
+        };
         let mut memory = WorkingMemory::default();
         memory.resize(parser.estimate_tree_bytes())?;
         let result = parse(&mut parser)?;

@@ -270,15 +270,21 @@ impl Parser<'_> {
             return Ok(CodeObject::Trigger { name, table: self.parse_name()? });
         }
         let name = self.parse_name_from(Self::parse_function_name)?;
+        let mut has_modes = false;
         let input_types = self.parse_clause(&["("], |parser| {
-            let parameters = parser.parse_list_until(")", Self::parse_parameter)?.into_iter();
-            Ok(parameters
+            let parameters = parser.parse_list_until(")", |parser| {
+                // A mode precedes or follows the name.
+                let is_mode = |symbol| PARAMETER_MODES.iter().any(|(words, _)| words[0] == symbol);
+                has_modes |= is_mode(parser.peek_symbol(0)) || is_mode(parser.peek_symbol(1));
+                parser.parse_parameter()
+            })?;
+            Ok((parameters.into_iter())
                 .filter(|parameter| parameter.mode.is_input())
                 .map(|parameter| parameter.type_name)
                 .collect())
         })?;
         let kind = ROUTINE_KINDS.into_iter().find(|candidate| candidate.get_name() == kind);
-        Ok(CodeObject::Function { kind, name, input_types })
+        Ok(CodeObject::Function { kind, name, input_types, has_modes })
     }
 
     pub(super) fn parse_drop_code(&mut self) -> SqlResult<Definition> {

@@ -31,6 +31,13 @@ impl<'a> Reader<'a> {
         self.read_array().map(i64::from_be_bytes)
     }
 
+    fn read_counted_slice(&mut self) -> SqlResult<Option<&'a [u8]>> {
+        match self.read_i32()? {
+            -1 => Ok(None),
+            size => self.read_slice(size.cast_unsigned() as usize).map(Some),
+        }
+    }
+
     fn read_remainder(&mut self) -> &'a [u8] {
         std::mem::take(&mut self.0)
     }
@@ -116,33 +123,72 @@ fn read_timestamp(reader: &mut Reader) -> SqlResult<Timestamp> {
 }
 
 fn read_elements(reader: &mut Reader, element_type: Type) -> SqlResult<Vec<Value>> {
-    let (dimension_count, _has_null) = (reader.read_i32()?, reader.read_i32()?);
-    let element_oid = reader.read_i32()?.cast_unsigned();
-    if element_oid != element_type.get_oid() {
+    let length = read_array_header(reader, element_type.get_oid())?;
+    (0..length).map(|_| read_counted_value(reader, element_type)).collect()
+}
+
+/// Fails if the type OID in binary data contradicts `expected_oid`. As in PostgreSQL, the OID of a
+/// user's type may come from another database.
+fn check_type_oid(reader: &mut Reader, expected_oid: u32, subject: &str) -> SqlResult<()> {
+    const FIRST_VARIABLE_OID: u32 = 10_000;
+    let oid = reader.read_i32()?.cast_unsigned();
+    if oid == expected_oid || oid.max(expected_oid) >= FIRST_VARIABLE_OID {
+        return Ok(());
+    }
+    Err(sql_error!(
+        DATATYPE_MISMATCH,
+        "binary data has {subject} type {oid} instead of expected {expected_oid}"
+    ))
+}
+
+/// Returns the bytes of each element of an array of the type `element_oid`, or `None` for a null.
+pub fn split_binary_array(bytes: &[u8], element_oid: u32) -> SqlResult<Vec<Option<&[u8]>>> {
+    let mut reader = Reader(bytes);
+    let length = read_array_header(&mut reader, element_oid)?;
+    let elements = (0..length).map(|_| reader.read_counted_slice()).collect::<SqlResult<_>>()?;
+    if reader.0.is_empty() { Ok(elements) } else { Err(create_format_error(Type::RECORD_ARRAY)) }
+}
+
+/// Like [`split_binary_array`], for a record whose fields have the types `field_oids`.
+pub fn split_binary_record<'a>(
+    bytes: &'a [u8],
+    field_oids: &[u32],
+) -> SqlResult<Vec<Option<&'a [u8]>>> {
+    let mut reader = Reader(bytes);
+    let (count, expected_count) = (reader.read_i32()?, field_oids.len());
+    if usize::try_from(count) != Ok(expected_count) {
         return Err(sql_error!(
             DATATYPE_MISMATCH,
-            "binary data has array element type {element_oid} instead of expected {}",
-            element_type.get_oid()
+            "wrong number of columns: {count}, expected {expected_count}"
         ));
     }
+    let read_field = |&oid| {
+        check_type_oid(&mut reader, oid, "field")?;
+        reader.read_counted_slice()
+    };
+    let fields = field_oids.iter().map(read_field).collect::<SqlResult<_>>()?;
+    if reader.0.is_empty() { Ok(fields) } else { Err(create_format_error(Type::Record)) }
+}
+
+/// Returns the number of elements.
+fn read_array_header(reader: &mut Reader, element_oid: u32) -> SqlResult<i32> {
+    let (dimension_count, _has_null) = (reader.read_i32()?, reader.read_i32()?);
+    check_type_oid(reader, element_oid, "array element")?;
     let (length, lower_bound) = match dimension_count {
-        0 => return Ok(Vec::new()),
+        0 => return Ok(0),
         1 => (reader.read_i32()?, reader.read_i32()?),
         2.. => return Err(SqlError::unsupported("a multidimensional array")),
-        _ => return Err(create_format_error(element_type)),
+        _ => return Err(create_format_error(Type::AnyArray)),
     };
     if lower_bound != 1 && length > 0 {
         return Err(SqlError::unsupported(format_args!("array lower bound {lower_bound}")));
     }
-    (0..length).map(|_| read_counted_value(reader, element_type)).collect()
+    Ok(length)
 }
 
 /// Reads a length and a value of that length. The length of null is -1.
 pub(crate) fn read_counted_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
-    match reader.read_i32()? {
-        -1 => Ok(Value::Null),
-        size => parse_binary(reader.read_slice(size.cast_unsigned() as usize)?, data_type),
-    }
+    reader.read_counted_slice()?.map_or(Ok(Value::Null), |bytes| parse_binary(bytes, data_type))
 }
 
 /// Appends the binary format of a non-null `value`.

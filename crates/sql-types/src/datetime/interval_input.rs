@@ -12,17 +12,19 @@ enum Failure {
     Overflow,
 }
 
+/// Returns whether the date or the time of an ISO 8601 duration is in its alternative format.
+fn has_no_unit(part: &str) -> bool {
+    part.contains(|c: char| c.is_ascii_digit())
+        && part.chars().all(|c| c.is_ascii_digit() || matches!(c, '-' | '.'))
+}
+
 pub(crate) fn parse_interval(input: &str) -> SqlResult<Interval> {
     if split_sign(trim_spaces(input)).1.eq_ignore_ascii_case("infinity") {
         return Err(create_infinity_error());
     }
     let mut sum = Sum::default();
     let result = match input.strip_prefix('P') {
-        Some(duration)
-            if duration.contains(':')
-                || duration.matches('-').count() == 2
-                    && !duration.contains(char::is_alphabetic) =>
-        {
+        Some(duration) if duration.contains(':') || duration.split('T').any(has_no_unit) => {
             return Err(SqlError::unsupported("the alternative format of ISO 8601 durations"));
         }
         Some(duration) => sum.add_iso_duration(duration),

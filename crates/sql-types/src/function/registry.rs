@@ -92,3 +92,14 @@ pub fn select_char_variant(function: &'static Function) -> &'static Function {
     });
     VARIANTS.iter().find(|variant| variant.name == function.name).unwrap_or(function)
 }
+
+/// If `function` follows a path into `json`, returns the variant that ignores all but the last member
+/// with a repeated key.
+pub fn find_last_member_variant(function: &Function) -> Option<&'static Function> {
+    static VARIANTS: LazyLock<Vec<Function>> = LazyLock::new(|| {
+        let mut registry = Registry::default();
+        json::access::register_last_member_paths(&mut registry);
+        registry.0
+    });
+    VARIANTS.iter().find(|variant| variant.name == function.name)
+}

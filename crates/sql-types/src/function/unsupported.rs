@@ -1,10 +1,16 @@
 //! What PostgreSQL has and this crate lacks, so that a valid call fails with 0A000 and only an
 //! invalid one with 42883.
 
+use std::sync::LazyLock;
+
+use rustc_hash::FxHashSet;
+
 use crate::Type::{self, *};
 
-/// Functions and operators of which no overload is implemented here.
-const NAMES: &str = include_str!("unsupported_functions.txt");
+/// The functions of PostgreSQL 15's `pg_proc` without the prefix `pg_`, and the operators and newer
+/// functions of which no overload is implemented here.
+static NAMES: LazyLock<FxHashSet<&str>> =
+    LazyLock::new(|| include_str!("unsupported_functions.txt").split_whitespace().collect());
 
 /// Stands for a type that has no [`Type`], such as a multirange. Only an unknown argument matches it.
 const OTHER: Type = Void;
@@ -54,9 +60,7 @@ const OVERLOADS: &[(&str, &[Type])] = &[
 /// Returns whether PostgreSQL may know the function `name`, which has no overload here.
 pub(super) fn is_unsupported_name(name: &str) -> bool {
     // Most types also have a conversion function of their name.
-    name.starts_with("pg_")
-        || Type::from_name(name).is_some()
-        || NAMES.split_whitespace().any(|candidate| candidate == name)
+    name.starts_with("pg_") || Type::from_name(name).is_some() || NAMES.contains(name)
 }
 
 /// Returns whether the call selects an overload of the extension `citext`, which is not implemented.

@@ -29,6 +29,10 @@ trait Node: Copy {
     }
 
     fn follow_path(self, path: &[Value]) -> SqlResult<Option<Self>> {
+        self.follow_last_members(path)
+    }
+
+    fn follow_last_members(self, path: &[Value]) -> SqlResult<Option<Self>> {
         path.iter().try_fold(Some(self), |node, step| match (node, step.as_str()) {
             (Some(node), Some(step)) if node.get_kind() == "array" => {
                 parse_index(step).map_or(Ok(None), |index| node.get_element(index))
@@ -61,6 +65,26 @@ impl Node for &str {
 
     fn list_children(self) -> SqlResult<Vec<Child<Self>>> {
         split_children(self)
+    }
+
+    /// An object can have a key several times. The result is the last value at the end of the path.
+    fn follow_path(self, path: &[Value]) -> SqlResult<Option<Self>> {
+        let mut candidates = vec![(self, path)];
+        while let Some((node, path)) = candidates.pop() {
+            count_steps(1)?;
+            let Some((step, rest)) = path.split_first() else { return Ok(Some(node)) };
+            let Some(step) = step.as_str() else { return Ok(None) };
+            if node.get_kind() == "array" {
+                let element =
+                    parse_index(step).map_or(Ok(None), |index| node.get_element(index))?;
+                candidates.extend(element.map(|element| (element, rest)));
+            } else {
+                let children = node.list_children()?.into_iter();
+                let members = children.filter(|(key, _)| key.as_deref() == Some(step));
+                candidates.extend(members.map(|(_, member)| (member, rest)));
+            }
+        }
+        Ok(None)
     }
 
     fn to_value(self) -> SqlResult<Value> {
@@ -231,6 +255,20 @@ fn find_keys<'a>(json: &'a Jsonb, keys: &'a [Value]) -> impl Iterator<Item = boo
         Some(strings) => strings.contains(key),
         None => has_key(json, key),
     })
+}
+
+/// Registers the paths into `json` that follow only the last member with a repeated key.
+pub(crate) fn register_last_member_paths(registry: &mut Registry) {
+    define_functions! { registry;
+        "#>"(json: Json, path: TextArray) -> Nullable<Json> =
+            json.follow_last_members(path)?.map(trim_whitespace);
+        "json_extract_path"(json: Json, path: Variadic<Text>) -> Nullable<Json> =
+            json.follow_last_members(path)?.map(trim_whitespace);
+        "#>>"(json: Json, path: TextArray) -> Nullable<Text> =
+            extract_text(json.follow_last_members(path)?)?;
+        "json_extract_path_text"(json: Json, path: Variadic<Text>) -> Nullable<Text> =
+            extract_text(json.follow_last_members(path)?)?;
+    }
 }
 
 pub(super) fn register_functions(registry: &mut Registry) {

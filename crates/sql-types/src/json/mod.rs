@@ -1,6 +1,6 @@
 //! The types `json`, which keeps its input text, and `jsonb`, which is canonical.
 
-mod access;
+pub(crate) mod access;
 pub(crate) mod build;
 mod document;
 mod limits;

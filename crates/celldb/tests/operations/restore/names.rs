@@ -384,7 +384,7 @@ async fn keeps_schema_of_user_alias_under_another_name() {
     let sql = r#"CREATE TABLE item AS SELECT 0 AS value;
         CREATE SCHEMA copy; CREATE TABLE copy.item AS SELECT 2 AS value;
         CREATE SCHEMA shop; CREATE TABLE shop.item AS SELECT 1 AS value;
-        CREATE TYPE amount AS ENUM ('low');
+        CREATE TYPE amount AS ENUM ('low'); CREATE ROLE app; GRANT USAGE ON SCHEMA shop TO app;
         CREATE FUNCTION public.read_item(a amount DEFAULT 'low') RETURNS integer LANGUAGE plpgsql
             SET search_path = "$user", public AS 'BEGIN RETURN (SELECT value FROM item); END';
         CREATE FUNCTION pg_temp.get_one() RETURNS integer SET search_path = "$user" RETURN 1;
@@ -395,6 +395,13 @@ async fn keeps_schema_of_user_alias_under_another_name() {
         let client = connect(region.run(command).await.unwrap().trim_end()).await.unwrap();
         let row = client.query_one("SELECT value, read_item() FROM item", &[]).await.unwrap();
         assert_eq!((row.get(0), row.get(1)), (1, 1), "{command}");
+        for (statement, expected) in
+            [("SET ROLE app", "public"), (r#"RESET ROLE; SET search_path = "$user""#, "shop")]
+        {
+            client.batch_execute(statement).await.unwrap();
+            let row = client.query_one("SELECT current_schema()::text", &[]).await.unwrap();
+            assert_eq!(row.get::<_, &str>(0), expected, "{command}: {statement}");
+        }
         wait_until_current(&region).await;
     }
 }

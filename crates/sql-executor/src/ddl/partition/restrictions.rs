@@ -321,8 +321,15 @@ impl SchemaEditor<'_> {
         mut items: Vec<Item>,
         is_cascade: bool,
     ) -> SqlResult<Vec<Item>> {
-        let all_items =
-            find_dependents(&self.catalog, &items, |edge| is_cascade || edge.is_automatic);
+        let find_items = |items: &[Item]| {
+            find_dependents(&self.catalog, items, |edge| is_cascade || edge.is_automatic)
+        };
+        let mut all_items = find_items(&items);
+        for table in self.list_tables_without_key_type(&all_items) {
+            self.send_notice(format!("drop cascades to {}", self.describe_item(table)));
+            items.push(table);
+            all_items.extend(find_items(&[table]));
+        }
         let mut referencing_keys = BTreeSet::new();
         for &item in &all_items {
             let object = self.catalog.get_object(item.get_object_id());
@@ -352,6 +359,21 @@ impl SchemaEditor<'_> {
         }
         items.extend(referencing_keys);
         Ok(items)
+    }
+
+    /// Returns the remaining tables that lose a column of their partition key, together with its type.
+    fn list_tables_without_key_type(&self, all_items: &BTreeSet<Item>) -> BTreeSet<Item> {
+        let find_table = |item: &Item| {
+            let Item::Column(table_id, column_id) = *item else { return None };
+            let table = self.catalog.get_object(table_id)?.as_table()?;
+            let column = table.get_column(column_id).ok()?;
+            let data_type = column.data_type.get_element_type().unwrap_or(column.data_type);
+            let mut type_ids = column.domain_id.into_iter().chain([data_type.get_oid()]);
+            let is_lost = is_key_column(table, &column.name)
+                && type_ids.any(|id| all_items.contains(&Item::Object(id)));
+            Some(Item::Object(table_id)).filter(|table| is_lost && !all_items.contains(table))
+        };
+        all_items.iter().filter_map(find_table).collect()
     }
 
     fn check_droppable(

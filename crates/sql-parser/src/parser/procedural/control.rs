@@ -155,7 +155,7 @@ impl BodyParser<'_, '_> {
         self.variables.truncate(outer_count);
         self.constructs.pop();
         self.sql.expect_sequence(&["end", "loop"])?;
-        self.sql.parse_optional_identifier()?;
+        self.parse_label_name()?;
         Ok(Instruction::Loop { label, kind: Box::new(kind), instructions })
     }
 
@@ -179,7 +179,7 @@ impl BodyParser<'_, '_> {
 
     fn parse_exit(&mut self) -> SqlResult<Instruction> {
         let is_continue = self.sql.expect_choice(&[(&["exit"], false), (&["continue"], true)])?;
-        let label = self.sql.parse_optional_identifier()?;
+        let label = self.parse_label_name()?;
         let target = self
             .constructs
             .iter()

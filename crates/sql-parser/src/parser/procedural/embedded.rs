@@ -41,13 +41,15 @@ impl<'a> BodyParser<'_, 'a> {
         let Parser { text, depth, deepest, .. } = *self.sql;
         // Computing the position after the last token scans the rest of `text`.
         let text = &text[..tokens.iter().map(|token| token.end).max().unwrap_or(0)];
-        let mut parser = Parser { text, tokens, index: 0, depth, deepest, writes_rows: false };
+        let mut parser =
+            Parser { text, tokens, index: 0, depth, deepest, writes_rows: false, new_syntax: None };
         let statement = parser.parse_statement()?;
         if parser.peek(0).is_some() {
             return Err(parser.create_syntax_error());
         }
         statement.check_embeddable()?;
         self.sql.writes_rows |= parser.writes_rows;
+        self.sql.new_syntax = self.sql.new_syntax.or(parser.new_syntax);
         self.embedded_count += 1;
         Ok(Embedded { id: self.embedded_count, statement })
     }

@@ -31,6 +31,12 @@ struct BodyParser<'p, 'a> {
     assigned_constant: Option<String>,
 }
 
+/// The words that both SQL and PL/pgSQL reserve.
+const RESERVED_WORDS: [&str; 15] = [
+    "all", "case", "else", "end", "for", "from", "in", "into", "not", "null", "or", "then", "to",
+    "using", "when",
+];
+
 struct ScopedVariable {
     label: Option<String>,
     name: String,
@@ -52,6 +58,7 @@ impl Parser<'_> {
             writes_rows: self.writes_rows,
             has_dynamic_statement: false,
             assigned_constant: None,
+            new_syntax: self.new_syntax,
             byte_count: self.estimate_tree_bytes(),
         })
     }
@@ -101,6 +108,7 @@ impl Parser<'_> {
             assigned_fields: parser.assigned_fields,
             has_dynamic_statement: parser.has_dynamic_statement,
             assigned_constant: parser.assigned_constant,
+            new_syntax: self.new_syntax,
             writes_rows: self.writes_rows,
             byte_count: self.estimate_tree_bytes(),
         })
@@ -109,10 +117,23 @@ impl Parser<'_> {
 
 impl BodyParser<'_, '_> {
     fn parse_label(&mut self) -> SqlResult<Option<String>> {
-        self.sql.parse_clause(&["<<"], |sql| {
-            let label = sql.parse_identifier()?;
-            sql.expect(">>").map(|()| label)
-        })
+        if !self.sql.accept("<<") {
+            return Ok(None);
+        }
+        let label = self.parse_label_name()?.ok_or_else(|| self.sql.create_syntax_error())?;
+        self.sql.expect(">>").map(|()| Some(label))
+    }
+
+    /// A label can be a keyword of SQL, unless PL/pgSQL reserves it too.
+    fn parse_label_name(&mut self) -> SqlResult<Option<String>> {
+        if self.sql.is_at_identifier() {
+            return self.sql.parse_optional_identifier();
+        }
+        if self.sql.peek_category(0).is_none() || self.sql.is_at_any(&RESERVED_WORDS) {
+            return Ok(None);
+        }
+        self.sql.new_syntax = Some("a label that is a keyword of SQL");
+        self.sql.parse_label().map(Some)
     }
 
     fn parse_block(&mut self, label: Option<String>) -> SqlResult<Block> {
@@ -153,7 +174,7 @@ impl BodyParser<'_, '_> {
         self.constructs.pop();
         self.variables.truncate(outer_count);
         self.sql.expect("end")?;
-        self.sql.parse_optional_identifier()?;
+        self.parse_label_name()?;
         Ok(Block { label, declarations, instructions, handlers })
     }
 

@@ -1,0 +1,24 @@
+# Undoing an upgrade changed the definitions that it had stored
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A view over `unnest` of a table's rows was created during an upgrade. After the return to 84ff84c6 it failed, or returned other rows.
+
+**Cause.** The catalog's encoding has not changed since that release, but it stores text, which each release parses and binds. The SQL layers did not know the cell's format version.
+
+**Fix.** A compute node passes the active version to its engine. Before version 8, DDL fails with 0A000 if it would store:
+
+| Definition | What 84ff84c6 does with it |
+|---|---|
+| A view, a policy or a `RETURN` body that uses the fields of an array of a table's rows | Binds one column |
+| A comparison of records whose nested fields have their own order | Refuses it at each use, or compares bytes |
+| A function body with syntax that only this release parses, such as the label `<<outer>>` | Cannot load the catalog |
+| `celldb.user_schema` | Ignores it |
+
+The binder marks the first two where it makes the new choice, and every stored definition passes one `Recording::finish`. The parser marks the third. A view that casts `ROW(s.*)` keeps its dependencies on the fields instead, because the earlier printer needs them.
+
+**Rejected.** Binding such a definition by the old rule until the upgrade is finished. The same `CREATE VIEW` would have two meanings, one of them wrong.
+
+**Limit.** A body that is a string is bound at each call, by the release that runs it. An undo also brings back the wrong answers that 84ff84c6 gives to any query, in views too.
+
+**Tests.** `stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_is_finished`, and `undo_changes_new_view.py` with a build of 84ff84c6.

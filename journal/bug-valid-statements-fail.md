@@ -1,0 +1,23 @@
+# Valid statements failed with another code than 0A000, or had other answers
+
+**Found by** independent testers (models), with PostgreSQL's regression tests and the suites of drivers.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `int4mul`, `anycompatiblerange` and `current_setting('autovacuum_naptime')` did not exist, and `current_setting('max_connections', true)` was null | The lists of PostgreSQL's names were partial, and `current_setting` used none | The lists have all names of PostgreSQL 15's catalogs, and give 0A000 |
+| The label `<<outer>>` got 42601 | Labels followed SQL's reserved words | They follow those of PL/pgSQL |
+| `gin_pending_list_limit`, `SET COMPRESSION default`, the privilege `RULE` | Not recognized | Accepted and ignored |
+| `ALTER COLUMN ... RESET`, a comment on a domain's constraint, `LIKE` a composite type, `'P00010203T040506'` | Not recognized | 0A000 |
+| `DROP DOMAIN ... CASCADE` of a partition key's type got 42P16 | It dropped only the column | It drops the table |
+| `DROP PROCEDURE p(IN int, IN int)` was ambiguous | Written modes were discarded | With a mode, the list has only inputs |
+| `HAVING true` without aggregates evaluated `WHERE` | The only group read its rows | It reads none |
+| A constant date after the year 294276 got 22008 beside a timestamp | The comparison casts it | 0A000. A column with such a date still gets 22008 |
+| `Key (orderId)=` lacked its quotes | | The names of keys are quoted |
+| `array_append(ARRAY[price], '1.005')` did not round | An array of a domain has its base type | The array's constructor, `array_agg` or subquery determines the modifier of an untyped argument. An array that comes through a column or a variable does not, nor does an expression of a table |
+| `unnest(record_variable.items)` had one column | The variable lost the relation of the elements | Its fields keep it |
+| `CREATE TABLE AS` refused a value that violates a `NOT VALID` check of its domain | The insert checked each column | A table that its query fills skips that |
+| A loop could truncate or rewrite the table of its query | Only a locking query noticed | 55006, as in PostgreSQL |
+
+**Open.** PostgreSQL sends a notice at once, and celldb when its statement ends. A statement can run again after a conflict or a takeover, and a client would then get its notices twice, or from a discarded run. Forbidding that after the first notice would turn statements that succeed into 40001. `late_notice.py` shows the difference.
+
+**Tests.** `tests/conformance/definition/uncommon_statements.sql` and `names_the_features_of_valid_statements_that_it_lacks`.
