@@ -40,5 +40,5 @@ pub use record::{
     Field, FieldOrder, RecordReader, compare_record, encode_record, read_last_integer,
 };
 pub use search::{Key, Position};
-pub use tree::{clear_tree, count_entries, count_tree_pages, create_tree, drop_tree};
+pub use tree::{clear_tree, count_entries, count_tree_pages, create_tree, drop_tree, shrink_tree};
 pub use writer::{Appender, delete_entry, put_entry};

@@ -39,6 +39,46 @@ pub fn clear_tree(pages: &mut dyn PageSink, root: PageId) -> SqlResult<()> {
     editor.fill_page(NodeType { kind, is_leaf: true }, &[], 0).or_corrupt(root)
 }
 
+/// Frees at least `page_count` pages of a tree that will be dropped, or all but `root`, and subtracts
+/// their number. The leaves may then be empty and at different depths, so no search may use the tree.
+pub fn shrink_tree(
+    pages: &mut dyn PageSink,
+    root: PageId,
+    page_count: &mut usize,
+) -> SqlResult<()> {
+    shrink_subtree(pages, root, page_count, MAX_DEPTH)
+}
+
+fn shrink_subtree(
+    pages: &mut dyn PageSink,
+    page_id: PageId,
+    page_count: &mut usize,
+    max_depth: usize,
+) -> SqlResult<()> {
+    let max_depth = max_depth.checked_sub(1).ok_or_else(|| create_page_error(page_id))?;
+    let (frame, mut children) = (Frame::read(pages, page_id)?, Vec::new());
+    count_steps(frame.get_cell_count())?;
+    add_children(&frame, &mut children)?;
+    let mut freed_count = children.len();
+    visit_chains(&frame, |chain| chain.count_pages(pages).map(|count| freed_count += count))?;
+    drop(frame);
+    for batch in children.chunks(pages.get_prefetch_limit().max(1)) {
+        pages.announce_pages(&batch[..batch.len().min(pages.get_prefetch_limit())]);
+        for &child in batch {
+            shrink_subtree(pages, child, page_count, max_depth)?;
+            if *page_count == 0 {
+                return Ok(());
+            }
+        }
+    }
+    // Each child is now a leaf without overflow pages.
+    if freed_count > 0 {
+        clear_tree(pages, page_id)?;
+    }
+    *page_count = page_count.saturating_sub(freed_count);
+    Ok(())
+}
+
 pub fn drop_tree(pages: &mut dyn PageSink, root: PageId) -> SqlResult<()> {
     clear_tree(pages, root)?;
     advance_schema_version(pages)?;

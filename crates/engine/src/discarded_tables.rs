@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_sql_binder::{SessionActivity, SessionSignal, SettingDescription};
+use celldb_sql_catalog::Catalog;
 use celldb_sql_executor::{RaiseLevel, compile};
 use celldb_sql_parser::ast::{Definition, DropObjects, ObjectKind, Statement};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone};
@@ -43,6 +44,7 @@ impl DatabaseState {
             .is_some_and(|schema| !schema.catalog.get_settings().discarded_table_ids.is_empty())
     }
 
+    /// Frees the pages of the discarded tables, until one table is gone or other DDL waits.
     fn free_table(self: &Rc<Self>) -> SqlResult<()> {
         let session = Session::new(Rc::clone(self), Rc::new(InternalContext));
         let options =
@@ -56,9 +58,18 @@ impl DatabaseState {
             is_concurrent: false,
             is_internal: true,
         })));
-        let plan = compile(&statement, &[], &transaction.get_catalog()?)?;
-        transaction.execute(&plan, &[], &mut Vec::new())?;
-        transaction.commit(None).map(drop)
+        let count_tables = |catalog: &Catalog| catalog.get_settings().discarded_table_ids.len();
+        loop {
+            let catalog = transaction.get_catalog()?;
+            transaction.execute(&compile(&statement, &[], &catalog)?, &[], &mut Vec::new())?;
+            let table_count = count_tables(&*transaction.get_catalog()?);
+            if table_count == 0
+                || table_count < count_tables(&catalog)
+                || session.holds_contended_lock()
+            {
+                return transaction.commit(None).map(drop);
+            }
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use celldb_sql_types::{SqlResult, SqlState};
 use smallvec::SmallVec;
 
-use crate::TableLockMode::{AccessShare, RowExclusive, RowShare};
+use crate::TableLockMode::{AccessShare, Exclusive, RowExclusive, RowShare};
 use crate::locks::{Acquisition, Lock, LockOwner, LockTarget, Mode};
 use crate::{TableId, TableLock, TransactionHost, TransactionManager};
 
@@ -94,6 +94,11 @@ impl LockSet {
 
     pub fn has_lasting_lock(&self, lock: Lock) -> bool {
         self.lasting_locks.borrow().contains(&lock)
+    }
+
+    pub fn has_lost_pinned_table(&self) -> bool {
+        let is_lost = |&lock: &Lock| lock.mode == Mode::Table(Exclusive) && !self.is_held(lock);
+        self.lasting_locks.borrow().iter().any(is_lost)
     }
 
     pub fn release_lasting_lock(&self, lock: Lock) {

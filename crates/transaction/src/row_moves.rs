@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use crate::{RowId, TableId};
 
-/// A statement that would need an older move fails with 40001.
+/// A statement that may need an older move of its row fails with 40001.
 const MAX_MOVE_COUNT: usize = 16_384;
 /// The number of discarded ids that each table keeps individually.
 const MAX_DISCARDED_ID_COUNT: usize = 1_024;
@@ -140,16 +140,38 @@ impl RowMoves {
         }
     }
 
-    /// Returns the id after the moves that follow `position`, or `None` if some of them are unknown
-    /// or lead to another table.
+    /// Returns the id after the moves that follow `position`, or `None` if one of the row's may have
+    /// been discarded, or leads to another table.
     pub fn follow_row(&self, table_id: TableId, row_id: RowId, position: u64) -> Option<RowId> {
-        if self.discarded.iter().any(|&(id, last)| id == table_id && last > position) {
-            return None;
-        }
+        let has_discarded_move =
+            self.discarded.iter().any(|&(id, last)| id == table_id && last > position);
+        let discarded_ids =
+            self.discarded_ids.iter().find(|ids| has_discarded_move && ids.table_id == table_id);
+        let check_id = |row_id| {
+            discarded_ids.is_none_or(|ids| !ids.may_contain_id(row_id, position)).then_some(row_id)
+        };
         let mut moves = self.moves.range(self.moves.partition_point(|entry| entry.0 <= position)..);
-        moves.try_fold(row_id, |row_id, (_, row_move)| {
+        moves.try_fold(check_id(row_id)?, |row_id, (_, row_move)| {
             let is_moved = (row_move.table_id, row_move.old_row_id) == (table_id, row_id);
-            if is_moved { row_move.new_row_id } else { Some(row_id) }
+            if is_moved { check_id(row_move.new_row_id?) } else { Some(row_id) }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn discarded_moves_hide_only_the_rows_that_they_may_have_moved() {
+        let mut moves = RowMoves::default();
+        let end_id = 10 + (MAX_MOVE_COUNT + 2 * MAX_DISCARDED_ID_COUNT) as RowId;
+        for old_row_id in 10..end_id {
+            moves.add_move(1, RowMove { table_id: 1, old_row_id, new_row_id: Some(-old_row_id) });
+        }
+        let last_discarded_id = end_id - 1 - MAX_MOVE_COUNT as RowId;
+        let ids = [2, 10, last_discarded_id, end_id - 1, end_id];
+        let expected = [Some(2), None, None, Some(1 - end_id), Some(end_id)];
+        assert_eq!(ids.map(|row_id| moves.follow_row(1, row_id, 0)), expected);
     }
 }

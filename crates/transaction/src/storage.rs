@@ -1,6 +1,7 @@
 //! The interface to stored rows. It knows nothing of locks, write sets or isolation.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -254,6 +255,12 @@ pub enum SchemaChange<'a> {
     CreateTable(&'a TableSchema),
     /// Drops a table and its indexes.
     DropTable(TableId),
+    /// Frees about `page_count` pages of a table that no catalog has any longer, and that only
+    /// [`DropTable`](Self::DropTable) may use afterwards. `page_count` stays positive if few are left.
+    ShrinkTable {
+        table_id: TableId,
+        page_count: &'a Cell<usize>,
+    },
     /// Empties a table and its indexes.
     TruncateTable(TableId),
     /// Adds the last column of `table`, in which the existing rows have `value`.
@@ -290,6 +297,7 @@ impl SchemaChange<'_> {
         match *self {
             Self::DropTable(table_id)
             | Self::TruncateTable(table_id)
+            | Self::ShrinkTable { table_id, .. }
             | Self::DropIndex { table_id, .. } => table_id,
             Self::CreateTable(table)
             | Self::AddColumn { table, .. }

@@ -191,6 +191,35 @@ fn frees_dropped_partition_later_also_after_takeover() {
 }
 
 #[test]
+fn ddl_waits_for_one_step_of_freeing_a_dropped_partition() {
+    for has_takeover in [false, true] {
+        run_large_test(move |mut fixture| {
+            create_ledger(&fixture);
+            fixture.connect().run_all(
+                "CREATE INDEX ON ledger (amount);
+                 INSERT INTO ledger SELECT n, 1, n, repeat('x', 5000) FROM generate_series(3, 12000) n;
+                 DROP TABLE first",
+            );
+            fixture.log.fetch_latency.set(Some(Duration::from_millis(100)));
+            sleep(Duration::from_secs(2));
+            let fetch_count = fixture.log.get_statistics().fetched_page_count;
+            fixture.connect().run_all(CREATE_THIRD);
+            let fetch_count = fixture.log.get_statistics().fetched_page_count - fetch_count;
+            assert!(fetch_count < 1500, "the DDL has waited for {fetch_count} pages");
+            if has_takeover {
+                fixture = fixture.take_over();
+            }
+            fixture.log.fetch_latency.set(None);
+            fixture.connect().run_all("INSERT INTO ledger VALUES (3, 3, 30)");
+            sleep(Duration::from_secs(60));
+            let page_count = count_stored_pages(&fixture);
+            assert!(page_count < 80, "has_takeover={has_takeover}, page_count={page_count}");
+            assert_eq!(fixture.take_over().run(LIST_ROWS), "2|2|20, 3|3|30");
+        });
+    }
+}
+
+#[test]
 fn detach_waits_for_deferred_check_of_deleted_referenced_row() {
     run_at_both_levels(|fixture, begin| {
         fixture.connect().run_all(

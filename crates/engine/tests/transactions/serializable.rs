@@ -329,6 +329,23 @@ fn rescan_notices_a_parent_that_was_missing_only_during_its_check() {
 }
 
 #[test]
+fn key_check_without_history_ignores_the_removal_of_another_parent() {
+    for is_removed_before_check in [false, true] {
+        run_without_history(move |fixture| {
+            let [client] = fixture.begin("BEGIN");
+            client.run_all("INSERT INTO entries VALUES (NULL); SELECT txid_current()");
+            fixture.connect().run_all(match is_removed_before_check {
+                true => "DELETE FROM accounts WHERE id = 2",
+                false => "UPDATE accounts SET balance = 0 WHERE id = 2",
+            });
+            client.run_all("INSERT INTO entries VALUES (1)");
+            fixture.connect().run_all("DELETE FROM accounts WHERE id = 3");
+            assert_eq!(client.run("COMMIT"), "COMMIT");
+        });
+    }
+}
+
+#[test]
 fn point_read_conflicts_with_exactly_the_changes_of_an_equal_key() {
     // The last field is whether `change` has an image whose key equals the one that was read.
     for (data_type, read_key, change, expected) in [

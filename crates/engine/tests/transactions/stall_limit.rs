@@ -5,7 +5,9 @@ use std::time::Duration;
 use celldb_engine::EngineOptions;
 use tokio::time::Instant;
 
-use crate::harness::{Client, Fixture, PendingStatement, run_test, run_test_with_options, sleep};
+use crate::harness::{
+    BEGIN_READ_COMMITTED, Client, Fixture, PendingStatement, run_test, run_test_with_options, sleep,
+};
 
 const REPORT: &str = "INSERT INTO accounts
     SELECT 10 + n, (SELECT length(content) FROM archive WHERE id = 1 + n * 2777 % 8000)
@@ -91,5 +93,38 @@ fn pinned_transaction_without_writes_cannot_commit_after_it_has_lost_its_rows() 
         assert_eq!(report.finish(), "22012");
         client.run_all("ROLLBACK TO");
         assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn pinned_statement_that_has_lost_a_table_does_not_move_its_draft() {
+    let mut options = EngineOptions { time_slice: Duration::MAX, ..EngineOptions::default() };
+    options.escalation.limits.buffered_bytes = 256 << 10;
+    run_test_with_options(options, |fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE archive (id int PRIMARY KEY, content text);
+             INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 8000) AS n;
+             CREATE TABLE notes (id int PRIMARY KEY, code text UNIQUE, body text);
+             INSERT INTO notes SELECT n * 10, md5(n::text), '' FROM generate_series(1, 3000) AS n;
+             CREATE TABLE documents (body text)",
+        );
+        let fixture = fixture.take_over();
+        let [client] = fixture.begin(BEGIN_READ_COMMITTED);
+        client.run_all(
+            "INSERT INTO notes SELECT n * 10 + 1, 'a' || n, repeat('y', 900) FROM generate_series(1, 400) n",
+        );
+        fixture.log.fetch_latency.set(Some(Duration::from_millis(500)));
+        let statement = client.start_blocked(
+            "DO $$ BEGIN
+                PERFORM sum((SELECT length(content) FROM archive WHERE id = 1 + n * 2777 % 8000))
+                    FROM generate_series(1, 200) AS n;
+                INSERT INTO documents SELECT repeat('z', 900) FROM generate_series(1, 400);
+                UPDATE notes SET code = code || 'x';
+            END $$",
+        );
+        let writer = fixture.connect();
+        writer.settings.lock_timeout.set(Some(Duration::from_secs(600)));
+        assert_eq!(writer.run("DELETE FROM notes WHERE id % 70 <> 0"), "DELETE 2572");
+        assert_eq!(statement.finish(), "40001");
     });
 }

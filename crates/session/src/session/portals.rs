@@ -192,7 +192,11 @@ impl PortalTable {
     }
 
     pub fn has_held_cursor(&self) -> bool {
-        self.portals.iter().any(|portal| portal.lifetime == Lifetime::Held)
+        self.count_held_cursors() > 0
+    }
+
+    pub fn count_held_cursors(&self) -> usize {
+        self.portals.iter().filter(|portal| portal.lifetime == Lifetime::Held).count()
     }
 
     fn allocate_id(&mut self) -> u64 {

@@ -332,6 +332,7 @@ impl Session {
             }
             DiscardTarget::All => {
                 self.forbid_block("DISCARD ALL")?;
+                self.restart_point = None;
                 self.close_cursors(None)?;
                 self.context.settings.borrow_mut().reset_values(false)?;
                 self.statements.remove_all_named(&mut self.output.progress.changes);
@@ -388,15 +389,19 @@ impl Session {
 
     /// Closes the cursor `name`, or all cursors.
     fn close_cursors(&mut self, name: Option<&str>) -> SqlResult<&'static str> {
-        // A restart could not open them again.
-        self.restart_point = None;
-        let Some(name) = name else {
-            self.portals.remove_all();
-            return Ok("CLOSE CURSOR ALL");
-        };
-        self.portals.get_portal("cursor", name)?;
-        self.portals.remove(name);
-        Ok("CLOSE CURSOR")
+        let held_count = self.portals.count_held_cursors();
+        match name {
+            Some(name) => {
+                self.portals.get_portal("cursor", name)?;
+                self.portals.remove(name);
+            }
+            None => self.portals.remove_all(),
+        }
+        // A restart declares the transaction's own cursors again, but no earlier ones.
+        if self.portals.count_held_cursors() < held_count {
+            self.restart_point = None;
+        }
+        Ok(if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" })
     }
 }
 

@@ -326,3 +326,21 @@ fn a_cursor_locks_its_partition_again_after_a_rollback_to_a_savepoint() {
         assert!(answer.contains("55P03"), "{answer}");
     });
 }
+
+#[test]
+fn a_cursor_keeps_the_snapshot_of_a_statement_that_locks_and_then_reads() {
+    run_scenario(async |cell| {
+        let [mut reader, mut writer] =
+            [Client::connect(&cell, 0).await, Client::connect(&cell, 1).await];
+        writer
+            .query("CREATE TABLE balances AS SELECT 1 AS amount; CREATE TABLE tasks (id int)")
+            .await;
+        reader.query("BEGIN; DECLARE rows CURSOR FOR TABLE balances").await;
+        writer.query("UPDATE balances SET amount = 2").await;
+        reader
+            .query("DO $$ BEGIN PERFORM pg_advisory_xact_lock(1); PERFORM FROM tasks; END $$")
+            .await;
+        let answer = reader.query("TABLE balances; FETCH rows; COMMIT").await;
+        assert!(answer.matches("(1)").count() == 2 && answer.ends_with("COMMIT; idle"), "{answer}");
+    });
+}

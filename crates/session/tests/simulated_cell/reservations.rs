@@ -275,11 +275,17 @@ fn a_payment_that_outlasts_every_lease_reserves_nothing() {
 
 /// No reservation covers such a transaction, so a busy row can fail each of its attempts.
 #[test]
-fn known_issue_slow_payment_starves_beside_increments() {
-    run_scenario(async |cell| {
-        let (_, commit_count) = measure_slow_client(&cell, [READ_FIRST, INSERT_FIRST], 100).await;
-        assert_eq!(commit_count, 0);
-    });
+fn known_issue_transaction_without_a_reservation_starves() {
+    for (statements, pause_millis) in [
+        ([READ_FIRST, INSERT_FIRST], 20),
+        (["SELECT sum(balance) FROM accounts", INSERT_FIRST], 20),
+        ([INSERT_FIRST, LOCK_FIRST], 1100),
+    ] {
+        run_scenario(async |cell| {
+            let (_, commit_count) = measure_slow_client(&cell, statements, pause_millis).await;
+            assert_eq!(commit_count, 0, "{statements:?}");
+        });
+    }
 }
 
 #[test]

@@ -116,3 +116,29 @@ fn a_takeover_skips_no_values_that_a_former_increment_has_reserved() {
         assert_eq!(client.query("SELECT nextval('ids')").await, "<nextval>; (2); SELECT 1; idle");
     });
 }
+
+#[test]
+fn a_transaction_that_closes_its_own_cursor_runs_again() {
+    for (earlier, closing, expected) in [
+        ("SELECT", "CLOSE rows", "COMMIT; idle"),
+        ("SELECT", "CLOSE ALL", "COMMIT; idle"),
+        ("DECLARE held CURSOR WITH HOLD FOR SELECT 1", "CLOSE rows", "COMMIT; idle"),
+        ("DECLARE held CURSOR WITH HOLD FOR SELECT 1", "CLOSE ALL", "ERROR 40001; failed"),
+    ] {
+        run_scenario(async |cell| {
+            let [mut client, mut other] =
+                [Client::connect(&cell, 0).await, Client::connect(&cell, 1).await];
+            other.query("CREATE TABLE items AS SELECT 1 AS id").await;
+            client.query(earlier).await;
+            other.query("BEGIN; UPDATE items SET id = id * 2").await;
+            client.submit(Messages::new().query(&format!(
+                "BEGIN; DECLARE rows CURSOR FOR SELECT 1; {closing}; SELECT now();
+                 UPDATE items SET id = id * 3; COMMIT"
+            )));
+            sleep_millis(100).await;
+            other.query("COMMIT").await;
+            let answer = client.receive().await;
+            assert!(answer.ends_with(expected), "{earlier}; {closing}: {answer}");
+        });
+    }
+}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use celldb_btree::{
     FIRST_PAGE, Field, Key, PageId, PageSink, clear_tree, create_tree, delete_entry, drop_tree,
+    shrink_tree,
 };
 use celldb_sql_types::{
     Collation, Context, SqlError, SqlResult, StoredValue, Value, encode_storage, sql_error,
@@ -34,6 +35,9 @@ impl<P: PageSink> TreeWriter<P> {
                 let trees = self.list_trees(table_id)?;
                 Arc::make_mut(&mut self.directory).replace_table(table_id, None);
                 trees.into_iter().try_for_each(|tree| self.remove_tree(tree))
+            }
+            SchemaChange::ShrinkTable { table_id, page_count } => {
+                self.shrink_table(table_id, page_count.get()).map(|count| page_count.set(count))
             }
             SchemaChange::TruncateTable(table_id) => (self.list_trees(table_id)?.into_iter())
                 .try_for_each(|tree| clear_tree(&mut self.pages, self.directory.get_root(tree))),
@@ -130,6 +134,16 @@ impl<P: PageSink> TreeWriter<P> {
 
     fn set_layout(&mut self, table_id: TableId, layout: TableLayout) {
         Arc::make_mut(&mut self.directory).replace_table(table_id, Some(layout));
+    }
+
+    /// Returns the part of `page_count` that it has not found.
+    fn shrink_table(&mut self, table_id: TableId, mut page_count: usize) -> SqlResult<usize> {
+        for tree in self.list_trees(table_id)? {
+            if page_count > 0 {
+                shrink_tree(&mut self.pages, self.directory.get_root(tree), &mut page_count)?;
+            }
+        }
+        Ok(page_count)
     }
 
     fn list_trees(&self, table_id: TableId) -> SqlResult<Vec<Tree>> {

@@ -36,9 +36,9 @@ impl SchemaEditor<'_> {
             | SchemaChange::UnloadIndexEntry { .. } => {
                 self.open_for_index_change(change.get_table_id())?
             }
-            SchemaChange::DropTable(_) | SchemaChange::TruncateTable(_) => {
-                self.open_for_row_change(change.get_table_id())?
-            }
+            SchemaChange::DropTable(_)
+            | SchemaChange::ShrinkTable { .. }
+            | SchemaChange::TruncateTable(_) => self.open_for_row_change(change.get_table_id())?,
             SchemaChange::AddColumn { .. } | SchemaChange::DropColumn { .. } => {
                 self.open_for_column_change(change.get_table_id())?
             }

@@ -129,7 +129,7 @@ impl MemoryState {
             *rows = rows.iter().map(edit_row).collect();
         };
         match change {
-            SchemaChange::CreateTable(_) => {}
+            SchemaChange::CreateTable(_) | SchemaChange::ShrinkTable { .. } => {}
             SchemaChange::DropTable(_) => _ = self.tables.remove_mut(&table_id),
             SchemaChange::TruncateTable(_) => {
                 *rows = HashTrieMap::new();

@@ -100,7 +100,7 @@ impl Transaction {
         let NewIndex { table, index_number, .. } = index;
         self.modify_draft(|draft| {
             let old_state = draft.create_snapshot()?;
-            draft.advance_to_head()?;
+            self.advance_draft(draft)?;
             let new_state = draft.create_snapshot()?;
             let row_ids = self.access_changed_rows(|versions| {
                 let row_ids = Vec::from_iter(versions.keys().copied());

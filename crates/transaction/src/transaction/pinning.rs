@@ -193,7 +193,7 @@ impl Transaction {
         let is_in_draft = self.writes.borrow().find_draft_snapshot(table_id).is_some();
         let output = self.modify_draft(|draft| {
             if !is_in_draft {
-                draft.advance_to_head()?;
+                self.advance_draft(draft)?;
             }
             self.flush_writes(table_id, draft, context)?;
             if !self.increments.has_reserved_change() {
@@ -202,6 +202,15 @@ impl Transaction {
             change(draft)
         })?;
         self.publish_draft(Some(table_id)).map(|()| output)
+    }
+
+    /// Moves `draft` to the newest commit. Fails if the host has released a pinned table: its other
+    /// writers may have changed the pages on which the draft or the write set builds.
+    pub(super) fn advance_draft(&self, draft: &mut dyn Draft) -> SqlResult<()> {
+        match self.locks.has_lost_pinned_table() {
+            true => Err(self.create_conflict_error()),
+            false => draft.advance_to_head(),
+        }
     }
 
     fn flush_writes(

@@ -8,10 +8,14 @@ use celldb_sql_types::{Context, SqlResult};
 use super::Transaction;
 use crate::command::{CommittedState, RedefinedTables};
 use crate::history::TableVersions;
+use crate::read_set::TableReads;
 use crate::validation::{ReadSelection, Validation};
 use crate::{
     Command, CommandKind, RowStore, SharedAccess, Snapshot, TableId, TableSchema, Version,
 };
+
+/// A validation after each statement takes quadratic time in the number of a table's reads.
+const MAX_EARLY_VALIDATION_READ_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
@@ -182,7 +186,7 @@ impl Transaction {
     fn may_outdate_cursor(&self, committed: &CommittedState) -> SqlResult<bool> {
         Ok(self.records_reads()
             && self.statement.has_earlier_command.get()
-            && !(self.is_writer.get() || self.statement.has_taken_lock.get())
+            && !self.is_writer.get()
             && self.has_changed_used_table(&*committed.snapshot)?)
     }
 
@@ -289,6 +293,26 @@ impl Transaction {
             self.close_earlier_snapshots();
         }
         self.validate_earlier_definitions()
+    }
+
+    /// Follows a statement, and validates the tables of which it has read a later state than the snapshot,
+    /// as a key check does. Once the history is trimmed, nothing else can tell what such a read has seen.
+    /// A conflict is left to the commit.
+    pub(super) fn validate_later_reads(&self, context: &dyn Context) -> SqlResult<()> {
+        let is_due = |reads: &&TableReads| {
+            let validated = reads.versions.validated.max(self.reads.borrow().snapshot_version);
+            reads.versions.observed.min(self.get_table_versions(reads.table.id).any_row) > validated
+                && reads.reads.len() + reads.probed_rows.len() <= MAX_EARLY_VALIDATION_READ_COUNT
+        };
+        let table_ids =
+            Vec::from_iter(self.reads.borrow().tables.iter().filter(is_due).map(|it| it.table.id));
+        for id in table_ids {
+            let head = self.open_head()?;
+            let is_table_selected = &|table_id| table_id == id;
+            let selection = ReadSelection { is_table_selected, skips_suspended: true };
+            self.validate_tables(head.get_version(), Some(&head), selection, context)?;
+        }
+        Ok(())
     }
 
     /// Follows the lock of a row of `table_id` that has changed, but in no column used so far.

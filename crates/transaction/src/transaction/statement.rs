@@ -82,6 +82,7 @@ impl Transaction {
             });
             if !needs_restart.take() {
                 let result = result.and_then(|()| self.validate_locked_rows(context));
+                let result = result.and_then(|()| self.validate_later_reads(context));
                 break result.and_then(|()| self.report_memory_usage());
             }
             if !is_restartable.get() {

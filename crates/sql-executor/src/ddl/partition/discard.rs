@@ -2,6 +2,8 @@
 //!
 //! Freeing a tree reads all its pages, during which the `DROP` would keep the parent locked.
 
+use std::cell::Cell;
+
 use celldb_sql_catalog::{Object, Oid};
 use celldb_sql_types::SqlResult;
 use celldb_transaction::{AccessPath, KeyRange, SchemaChange};
@@ -10,6 +12,8 @@ use crate::ddl::SchemaEditor;
 
 /// A smaller table is freed within about a millisecond.
 const MIN_DISCARDED_ROW_COUNT: f64 = 10_000.0;
+/// Other DDL waits for the step that is running.
+const PAGES_PER_STEP: usize = 2048;
 
 impl SchemaEditor<'_> {
     /// Frees the trees of the table `table_id`, or lists them for [`Self::free_discarded_table`].
@@ -34,10 +38,15 @@ impl SchemaEditor<'_> {
         Ok(estimate.entry_count >= MIN_DISCARDED_ROW_COUNT)
     }
 
-    /// Implements the internal `DROP TABLE` without names.
+    /// Implements the internal `DROP TABLE` without names, which frees a bounded part of one table.
     pub(in crate::ddl) fn free_discarded_table(&mut self) -> SqlResult<()> {
         let mut settings = self.catalog.get_settings().clone();
         let Some(table_id) = settings.discarded_table_ids.pop() else { return Ok(()) };
+        let page_count = &Cell::new(PAGES_PER_STEP);
+        self.change_schema(SchemaChange::ShrinkTable { table_id, page_count })?;
+        if page_count.get() == 0 {
+            return Ok(());
+        }
         self.change_schema(SchemaChange::DropTable(table_id))?;
         self.edit_catalog().put_object(Object::Settings(settings));
         Ok(())
