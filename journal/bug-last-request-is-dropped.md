@@ -10,6 +10,8 @@
 
 **Open.** The `COMMIT` is still dropped. Running SQL requests for a second after they began [caused a double debit](bug-abandoned-request-commits-late.md), and was undone.
 
+At a gateway, a request that is followed by a close at once has the same bytes and the same timing as one that a stalled path delivers together with a much later close. So any time that the first gets, the second gets too. A second attempt was to bound the request's age by the session's previous reply, and to run it only within 100 ms of that. It was not built: after a network stall, TCP delivers the first segment of a stale pipeline a round trip before the rest, so that reply proves nothing, and a `COMMIT` after any pause would still be dropped.
+
 **Rejected.** Running every request to its end, as PostgreSQL does. A client that has timed out would keep its locks and its share of an overloaded owner.
 
 **Test.** `last_confirmation_is_dropped.py` in `tests/known_issues`. `last_commit_is_dropped.py` is an expected failure.

@@ -19,6 +19,6 @@ With 100 tenants at 5,000 requests/s, three gateways that all ran for 15% of the
 
 Only the first row's pauses were measured; the other alternatives were weighed on paper.
 
-**Open.** The session of a role [does not move](bug-optional-move-ends-role-session.md). An echo does not wait in a database's own queue on the gateway, so a gateway that one tenant saturates does not count as slow.
+**Open.** An echo does not wait in a database's own queue on the gateway, so a gateway that one tenant saturates does not count as slow.
 
 **Tests.** `session_leaves_a_slow_gateway_once_it_has_no_transaction_or_lock`, `session_keeps_a_slow_gateway_if_the_other_refuses_it` and those of `slowness.rs` in `celldb-proxy`, and `tests/known_issues/saturation/proxy_keeps_slow_gateway.py`.

@@ -54,4 +54,4 @@ A profile of the login thread was three quarters P-384, although every key is on
 
 Each row is one run. The first change assumed that a server takes the client's first group. This version of rustls ranks the groups itself, with P-384 above X25519 and P-256, which `openssl s_client -groups` showed at once. A client whose first key share is on P-384 now needs a second round trip, and one that supports no other group is refused; TLS 1.3 requires P-256 of every client.
 
-The same collapse occurred without a fault, through `celldb proxy`, when one tenant's pool grew by 700 connections at once: 88,491 requests failed. A proxy has no login queue, so it still depends on handshakes being cheap.
+The same collapse occurred without a fault, through `celldb proxy`, when one tenant's pool grew by 700 connections at once: 88,491 requests failed. The proxy [now has](bug-proxy-has-no-login-queue.md) the same login queue.

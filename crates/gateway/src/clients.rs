@@ -163,6 +163,14 @@ impl ClientTable {
         Ok(())
     }
 
+    pub fn list_mailboxes(&self) -> impl Iterator<Item = &Mailbox> {
+        self.clients.values().map(|client| &*client.mailbox)
+    }
+
+    pub fn find_mailbox(&self, id: SessionId) -> Option<&Mailbox> {
+        Some(&self.clients.get(&id)?.mailbox)
+    }
+
     pub fn deliver(&self, id: SessionId, delivery: Delivery) {
         if let Some(client) = self.clients.get(&id)
             && (!matches!(delivery, Delivery::Cancel) || client.mailbox.is_empty())

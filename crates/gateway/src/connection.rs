@@ -153,6 +153,7 @@ impl Connection<'_> {
         RequestProgress { mut scanner, mut is_busy, .. }: RequestProgress,
     ) -> Result<(), ConnectionEnd> {
         let Registration { id, ref mailbox, .. } = self.registration;
+        scanner.is_streaming = true;
         while self.gateway.is_streaming(id) {
             if !is_busy {
                 is_busy = self.submit_next_request(stream, &mut scanner).await?;
@@ -208,7 +209,8 @@ impl Connection<'_> {
         let must_follow = || mailbox.has_move() && self.gateway.is_migrating(id);
         let mut next_report_time = Instant::now();
         let mut poller = StreamPoller::default();
-        poller.record_reply(self.gateway.is_streaming(id), 0);
+        scanner.is_streaming = self.gateway.is_streaming(id);
+        poller.record_reply(scanner.is_streaming, 0);
         keepalive.is_copying = self.gateway.is_copying(id);
         loop {
             if is_proxied {
@@ -267,10 +269,11 @@ impl Connection<'_> {
                     }
                     keepalive.record_output(&data);
                     keepalive.is_copying = self.gateway.is_copying(id);
+                    scanner.is_streaming = self.gateway.is_streaming(id);
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;
-                    poller.record_reply(self.gateway.is_streaming(id), data.len());
+                    poller.record_reply(scanner.is_streaming, data.len());
                     if let Err(error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
                         let error = report_connection_error(&error);
                         return Ok(UnansweredRequest::None.adjust_fatal_error(error));

@@ -177,10 +177,32 @@ impl Gateway {
         self.update_multiplexer(Multiplexer::begin_shutdown);
         self.publish_health();
         while !self.clients.borrow().is_empty() {
+            self.clients
+                .borrow()
+                .list_mailboxes()
+                .for_each(|mailbox| mailbox.departure.notify_one());
             self.ticks.notified().await;
         }
         // The connections' tasks write their last errors meanwhile.
         self.ticks.notified().await;
+    }
+
+    /// Ends the session with `key` between two transactions, because the gateway that forwards it is
+    /// stopping.
+    pub fn begin_departure(self: &Rc<Self>, key: CancelKey) {
+        let Some((id, _)) = self.clients.borrow().find_session(key) else { return };
+        let gateway = Rc::clone(self);
+        tokio::task::spawn_local(async move {
+            while gateway.update_multiplexer(|multiplexer| multiplexer.advance_departure(id)) {
+                gateway.ticks.notified().await;
+            }
+            // The database may have moved again.
+            gateway
+                .clients
+                .borrow()
+                .find_mailbox(id)
+                .inspect(|mailbox| mailbox.departure.notify_one());
+        });
     }
 
     fn publish_health(&self) {

@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
 use celldb_event_loop::ThinkTimer;
+use tokio::sync::Notify;
 
 use crate::multiplexer::Delivery;
 
@@ -14,6 +15,8 @@ use crate::multiplexer::Delivery;
 /// bounds its length.
 #[derive(Default)]
 pub struct Mailbox {
+    /// Asks a forwarded session to end between two transactions.
+    pub departure: Notify,
     deliveries: RefCell<VecDeque<Delivery>>,
     receiver: Cell<Option<Waker>>,
     request_number: Cell<u64>,

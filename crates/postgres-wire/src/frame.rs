@@ -68,6 +68,9 @@ pub struct RequestScanner {
     /// Whether the last statement came in an Execute message. A Sync or a Flush then follows CopyDone.
     is_extended: bool,
     is_terminated: bool,
+    /// Whether the session is in a replication stream. A request then ends where the stream may end,
+    /// because only the stream's input runs after the client has closed.
+    pub is_streaming: bool,
 }
 
 impl RequestScanner {
@@ -108,6 +111,10 @@ impl RequestScanner {
     fn scan_messages(&mut self, input: &[u8]) -> SqlResult<()> {
         while !self.is_terminated && !self.is_full(input) {
             let Some(frame) = split_frame(&input[self.scanned_length..])? else { break };
+            let continues_stream = self.last_tag == b'd' && matches!(frame.tag, b'd' | b'c');
+            if self.is_streaming && self.request_length > 0 && !continues_stream {
+                break;
+            }
             self.last_tag = frame.tag;
             self.is_extended = frame.tag == b'E' || (self.is_extended && frame.tag != b'Q');
             match frame.tag {

@@ -6,6 +6,8 @@ use crate::{Format, Frame, Reader};
 
 /// An encoded Sync message.
 pub const SYNC_MESSAGE: &[u8] = b"S\0\0\0\x04";
+/// As a request of an idle session, it has no effect and no output.
+pub const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrontendMessage<'a> {

@@ -91,6 +91,23 @@ fn ends_a_request_at_its_last_sync() {
 }
 
 #[test]
+fn request_of_a_stream_includes_no_later_sql() {
+    for (tags, expected_count) in [("ddcQ", 3), ("dQQ", 1), ("cdQ", 1), ("fQ", 1), ("SQ", 1)] {
+        let input = Vec::from_iter(tags.bytes().flat_map(|tag| encode_message(tag, b"")));
+        let mut scanner = RequestScanner::default();
+        scanner.is_streaming = true;
+        let length = expected_count * SYNC_MESSAGE.len();
+        assert_eq!(scanner.take_request(&input), Ok(Some(length)), "{tags}");
+        scanner.is_streaming = false;
+        assert_eq!(
+            scanner.take_request(&input[length..]),
+            Ok(Some(input.len() - length)),
+            "{tags}"
+        );
+    }
+}
+
+#[test]
 fn reports_an_invalid_message_after_earlier_requests() {
     let (mut scanner, invalid) = (RequestScanner::default(), b"?\0\0\0\x04");
     assert_eq!(scanner.take_request(&[SYNC_MESSAGE, invalid].concat()), Ok(Some(5)));

@@ -68,6 +68,12 @@ pub struct Login {
     pub password_number: u32,
 }
 
+impl Login {
+    /// A gateway gives a role's resumed session this `password_number` once an owner has accepted it.
+    /// From then on `pg_stat_activity` lists the session, so it outlives its password like any other.
+    pub const ACCEPTED_ROLE_NUMBER: u32 = u32::MAX;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Password {
     /// The number of earlier passwords of the same user.

@@ -45,6 +45,7 @@ pub enum FromProxy {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToProxy {
+    /// On a session's connection, it means that the gateway is about to stop.
     Heartbeat {
         zone: String,
         is_healthy: bool,
@@ -60,6 +61,9 @@ pub enum ToProxy {
     Position(LogPosition),
     /// The first frame of a connection whose purpose includes discovery.
     Gateways(GatewayList),
+    /// The owner has transferred the session to another gateway, and all earlier notifications precede
+    /// this frame.
+    Transferred,
 }
 
 /// The gateways of a cell, according to the configuration of one of them.

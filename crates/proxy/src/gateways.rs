@@ -3,14 +3,14 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use celldb_config::Address;
 use celldb_postgres_wire::startup::{ProxyPurpose, ProxyRequest};
 use celldb_protocol::proxy::PROXY_PROTOCOL_VERSION;
 use celldb_router::gateways::{connect_to_gateway, request_tls};
-use celldb_transport::configure_client_socket;
+use celldb_transport::{LoginThread, configure_client_socket};
 use socket2::SockRef;
 use tokio::sync::watch;
 use tokio_rustls::TlsStream;
@@ -41,6 +41,8 @@ pub struct GatewayPool {
     pub gateways: GatewayTable,
     pub zone: Option<String>,
     tls: Option<Arc<Authority>>,
+    /// It computes the handshakes of logins, so that established sessions do not wait for them.
+    pub login_thread: OnceLock<LoginThread>,
 }
 
 pub struct Gateway {
@@ -79,7 +81,7 @@ impl GatewayPool {
         let mut gateways: Vec<_> = addresses.iter().map(create_gateway).collect();
         // Many proxies with one session each must not all choose the same gateway.
         gateways.rotate_left(rand::random_range(0..addresses.len()));
-        Self { gateways: GatewayTable::new(gateways), zone, tls }
+        Self { gateways: GatewayTable::new(gateways), zone, tls, login_thread: OnceLock::new() }
     }
 
     /// Chooses the least loaded of the best gateways whose indexes are not in `failed_indexes`.
@@ -128,7 +130,14 @@ impl GatewayPool {
                 let host = gateway.address.host.clone();
                 let name = ServerName::try_from(host).map_err(io::Error::other)?;
                 request_tls(&mut socket).await?;
-                Box::new(TlsStream::from(tls.get_connector().connect(name, socket).await?))
+                let connector = tls.get_connector();
+                let handshake = Box::pin(async move { connector.connect(name, socket).await });
+                let stream =
+                    match self.login_thread.get().filter(|_| purpose == ProxyPurpose::Login) {
+                        Some(thread) => thread.run_handshake(handshake).await?,
+                        None => handshake.await?,
+                    };
+                Box::new(TlsStream::from(stream))
             }
         });
         peer.output = ProxyRequest { version: PROXY_PROTOCOL_VERSION, purpose }.encode();

@@ -1,8 +1,8 @@
 //! The endpoint on an application's host that keeps sessions through the failure of a gateway.
 //!
 //! Each client has a connection of its own to a gateway, and the proxy follows its session in a
-//! [`SessionCopy`]. The main thread accepts clients and listens to the gateways' heartbeats, and worker
-//! threads relay. The proxy knows no password, and asks only gateways. See `docs/proxy.md`.
+//! [`SessionCopy`]. The main thread listens to the gateways' heartbeats, a login thread queues new clients,
+//! and worker threads relay. The proxy knows no password, and asks only gateways. See `docs/proxy.md`.
 
 mod authority;
 mod cancellation;
@@ -21,16 +21,17 @@ mod session_copy;
 mod slowness;
 mod url;
 
+use std::cell::Cell;
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use celldb_event_loop::{Phase, adapt_to_load, spawn_event_loop, stop_spinning};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use celldb_transport::LoginThread;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::spawn_local;
 
 use crate::authority::Authority;
@@ -39,8 +40,6 @@ use crate::discovery::Discovery;
 use crate::gateways::GatewayPool;
 pub use crate::session_copy::{GatewayEvent, SessionCopy};
 pub use crate::url::CellUrl;
-
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What all threads share.
 pub struct Proxy {
@@ -82,25 +81,30 @@ impl Proxy {
             let (proxy, (sender, mut receiver)) = (Arc::clone(&self), mpsc::unbounded_channel());
             spawn_event_loop("relay", async move || {
                 spawn_local(adapt_to_load_repeatedly());
-                while let Some(socket) = receiver.recv().await {
+                while let Some((socket, slot)) = receiver.recv().await {
                     if let Ok(socket) = TcpStream::from_std(socket) {
-                        spawn_local(relay::serve_client(Arc::clone(&proxy), socket));
+                        spawn_local(relay::serve_client(Arc::clone(&proxy), socket, Some(slot)));
                     }
                 }
             })?;
             workers.push(sender);
         }
-        let listener = tokio::net::TcpListener::from_std(listener)?;
-        for worker in workers.iter().cycle() {
-            match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-                Ok(socket) => worker.send(socket).context("a relay thread has stopped")?,
-                Err(error) => {
-                    tracing::warn!("cannot accept a connection: {error}");
-                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                }
+        let login_thread = LoginThread::start()?;
+        let login_thread = self.gateways.login_thread.get_or_init(|| login_thread);
+        let (next_index, failure) = (Cell::new(0), Notify::new());
+        let dispatch_client = |socket: TcpStream, slot| {
+            let worker = &workers[next_index.replace((next_index.get() + 1) % workers.len())];
+            if socket.into_std().is_ok_and(|socket| worker.send((socket, slot)).is_err()) {
+                failure.notify_one();
             }
+            std::future::ready(())
+        };
+        let permits = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
+        tokio::select! {
+            () = login_thread.serve_clients(listener, permits, dispatch_client) => {}
+            () = failure.notified() => {}
         }
-        unreachable!("there is at least one worker")
+        anyhow::bail!("a relay thread or the login thread has stopped")
     }
 }
 

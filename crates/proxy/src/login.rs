@@ -29,11 +29,20 @@ pub async fn log_in<'a>(
     client: &mut Peer,
     startup_packet: &[u8],
 ) -> Result<(Upstream<'a>, CancelKey), Bytes> {
-    let (mut upstream, frame) = offer_startup(pool, startup_packet).await?;
+    let (mut upstream, frame) = tokio::select! {
+        biased;
+        offer = offer_startup(pool, startup_packet) => offer?,
+        // A client that has timed out must not cost further handshakes.
+        () = wait_for_close(client) => return Err(Bytes::new()),
+    };
     let exchange = relay_authentication(client, &mut upstream.peer, frame);
     let result = upstream.assignment.gateway.run_unless_dark(exchange).await;
     let key = result.map_err(|_| encode_fatal_error(&create_login_error()))??;
     Ok((upstream, key))
+}
+
+async fn wait_for_close(client: &mut Peer) {
+    while client.transfer(client.input.len() < MAX_RESPONSE_BYTES).await.is_ok() {}
 }
 
 /// Returns whether `frame` is an error that another gateway may not have.

@@ -44,10 +44,6 @@ impl Peer {
         bytes
     }
 
-    pub fn discard_output(&mut self) {
-        (self.output, self.written_length) = (Vec::new(), 0);
-    }
-
     /// Removes the first frame of the input, if it is whole.
     pub fn take_frame(&mut self) -> Option<Bytes> {
         let (_, length) = read_frame_header(&self.input)?;

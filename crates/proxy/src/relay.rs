@@ -1,14 +1,16 @@
 //! The task that serves one client, through one gateway after another.
 
+mod transfer;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_event_loop::ThinkTimer;
+use celldb_postgres_wire::RequestScanner;
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_postgres_wire::startup::{ProxyPurpose, Startup, StartupPacket};
-use celldb_postgres_wire::{RequestScanner, STREAM_GRACE_PERIOD};
 use celldb_protocol::credentials::Access;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::proxy::{FromProxy, write_control_frame};
@@ -16,6 +18,7 @@ use celldb_protocol::session::{CancelKey, HOLD_TIMEOUT};
 use celldb_router::startup::{STARTUP_TIMEOUT, StartedClient, receive_startup};
 use celldb_router::stream::LINGER_TIMEOUT;
 use celldb_sql_types::{SqlError, sql_error};
+use celldb_transport::LoginSlot;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -39,15 +42,13 @@ const IDLE_RESUMPTION_DELAYS_MS: std::ops::Range<u64> = 1000..5000;
 const RETRY_DELAYS_MS: std::ops::Range<u64> = 50..250;
 /// A connection that lasts this long counts as a success, even without a request.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(10);
-/// A session stays on its gateway if another one has not accepted it within this time.
-const MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A session tries to leave a slow gateway at most once in this time.
 const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The last bytes for a client whose session has ended.
 type LastOutput = Bytes;
 
-pub async fn serve_client(proxy: Arc<Proxy>, socket: TcpStream) {
+pub async fn serve_client(proxy: Arc<Proxy>, socket: TcpStream, slot: Option<LoginSlot>) {
     // Rarely used futures are boxed, so that they do not enlarge the task of an idle connection.
     let startup = Box::pin(timeout(STARTUP_TIMEOUT, receive_startup(socket, None))).await;
     let Ok(Ok((packet, StartedClient { stream, packet_bytes, .. }))) = startup else { return };
@@ -57,7 +58,7 @@ pub async fn serve_client(proxy: Arc<Proxy>, socket: TcpStream) {
             return proxy.cancellations.cancel_request(CancelKey { process_id, secret });
         }
         StartupPacket::Startup(startup) => {
-            run_session(&proxy, &mut client, is_role_login(startup), packet_bytes).await
+            run_session(&proxy, &mut client, is_role_login(startup), packet_bytes, slot).await
         }
         _ => {
             encode_fatal_error(&sql_error!(PROTOCOL_VIOLATION, "expected a startup packet")).into()
@@ -88,6 +89,7 @@ async fn run_session(
     client: &mut Peer,
     is_role: bool,
     startup_packet: Vec<u8>,
+    slot: Option<LoginSlot>,
 ) -> LastOutput {
     let login = Box::pin(timeout(HOLD_TIMEOUT, log_in(&proxy.gateways, client, &startup_packet)));
     let (upstream, key) = match login.await {
@@ -95,7 +97,7 @@ async fn run_session(
         Ok(Err(error)) => return error,
         Err(_) => return encode_fatal_error(&create_login_error()).into(),
     };
-    drop(startup_packet);
+    drop((startup_packet, slot));
     let mut session = Session {
         pool: &proxy.gateways,
         client,
@@ -106,7 +108,7 @@ async fn run_session(
         outage: None,
         is_role,
         last_move_time: None,
-        closing_deadline: None,
+        has_stop_notice: false,
     };
     let Err(last_output) = session.run(upstream).await;
     last_output
@@ -121,13 +123,13 @@ struct Session<'a> {
     think_timer: ThinkTimer,
     /// Present from the loss of a gateway until another one has passed on a reply, or has lasted.
     outage: Option<Outage>,
-    /// A role's session never leaves a working gateway. Its owner would check the role's password
-    /// again, and only after closing the attachment through that gateway.
+    /// A role's session leaves a working gateway by a transfer. At a plain resumption, its owner would
+    /// check the role's password again.
     is_role: bool,
     /// The latest attempt to leave a working gateway.
     last_move_time: Option<Instant>,
-    /// Present once the client has left. The input of a replication stream may run until then.
-    closing_deadline: Option<Instant>,
+    /// Whether the gateway has announced its stop since the last attempt to leave it.
+    has_stop_notice: bool,
 }
 
 /// Why a session stops relaying through its gateway.
@@ -149,12 +151,15 @@ impl<'a> Session<'a> {
         mut upstream: Upstream<'a>,
     ) -> Result<std::convert::Infallible, LastOutput> {
         loop {
-            let (index, start_time) = (upstream.assignment.index, Instant::now());
-            if let RelayEnd::MoveRequested = self.relay_messages(&mut upstream).await? {
-                upstream = Box::pin(self.try_move_session(index)).await?.unwrap_or(upstream);
+            let start_time = Instant::now();
+            if let RelayEnd::MoveRequested = self.relay_messages(&mut upstream).await?
+                && Box::pin(self.try_move_session(&mut upstream)).await?.is_ok()
+            {
                 continue;
             }
+            let index = upstream.assignment.index;
             drop(upstream);
+            self.has_stop_notice = false;
             self.copy.check_resumable().map_err(|error| self.copy.encode_error(&error))?;
             self.outage.take_if(|_| start_time.elapsed() > STABLE_CONNECTION_AGE);
             upstream = Box::pin(self.resume_session(index)).await?;
@@ -178,9 +183,8 @@ impl<'a> Session<'a> {
                         self.outage = None;
                     }
                     Ok(GatewayEvent::Fatal(error)) => return Err(error),
-                    Ok(GatewayEvent::Idle)
-                        if !self.is_role && self.pool.should_leave(assignment.gateway) =>
-                    {
+                    Ok(GatewayEvent::Stopping) => self.has_stop_notice = true,
+                    Ok(GatewayEvent::Idle) if self.pool.should_leave(assignment.gateway) => {
                         return Ok(RelayEnd::MoveRequested);
                     }
                     Ok(_) => {}
@@ -190,7 +194,9 @@ impl<'a> Session<'a> {
             if self.client.output.is_empty() {
                 self.copy.acknowledge_replies(&mut gateway.output);
             }
-            if self.should_leave_slow_gateway(assignment.gateway) {
+            if self.should_leave_stopping_gateway()
+                || self.should_leave_slow_gateway(assignment.gateway)
+            {
                 return Ok(RelayEnd::MoveRequested);
             }
             self.take_request()?;
@@ -218,7 +224,6 @@ impl<'a> Session<'a> {
     /// The busiest sessions ask most often, so they get the permits first.
     fn should_leave_slow_gateway(&self, gateway: &Gateway) -> bool {
         gateway.has_move_permit()
-            && !self.is_role
             && self.copy.is_movable()
             && self.last_move_time.is_none_or(|time| time.elapsed() >= MIN_MOVE_INTERVAL)
             && self.pool.should_leave(gateway)
@@ -229,9 +234,6 @@ impl<'a> Session<'a> {
     fn take_request(&mut self) -> Result<(), LastOutput> {
         if self.copy.has_request() {
             return Ok(());
-        }
-        if self.closing_deadline.is_some() && !self.copy.is_streaming() {
-            return Err(Bytes::new());
         }
         match self.scanner.take_request(&self.client.input) {
             Ok(Some(length)) => {
@@ -250,35 +252,17 @@ impl<'a> Session<'a> {
 
     /// Waits for input of the client, the end of its output, or a cancellation. It is cancel safe.
     async fn serve_client_once(&mut self) -> Result<(), LastOutput> {
-        if let Some(deadline) = self.closing_deadline {
-            return Box::pin(self.serve_closed_client_once(deadline)).await.ok_or_else(Bytes::new);
-        }
         let max_length =
             if self.client.output.is_empty() { PREFETCH_BYTES } else { MAX_READ_AHEAD_BYTES };
         let should_read = !self.copy.has_request() || self.client.input.len() < max_length;
         tokio::select! {
             biased;
             result = self.client.transfer(should_read) => if result.is_err() {
-                if !self.copy.is_streaming() {
-                    return Err(Bytes::new());
-                }
-                self.closing_deadline = Some(Instant::now() + STREAM_GRACE_PERIOD);
+                return Err(Bytes::new());
             },
             () = self.cancellations.wait_for_cancellation() => self.copy.cancel_request(),
         }
         Ok(())
-    }
-
-    /// Discards output, or reads what is left in the socket. Returns `None` when the session must end.
-    async fn serve_closed_client_once(&mut self, deadline: Instant) -> Option<()> {
-        if Instant::now() >= deadline {
-            None
-        } else if !self.client.output.is_empty() {
-            self.client.discard_output();
-            Some(())
-        } else {
-            timeout_at(deadline, self.client.transfer(!self.copy.has_request())).await.ok()?.ok()
-        }
     }
 
     /// Serves the client, without a gateway, until `future` is ready or `should_stop` holds.
@@ -338,26 +322,6 @@ impl<'a> Session<'a> {
         Err(match refusal {
             Some(error) => self.copy.adjust_error(error),
             None => self.copy.encode_error(&create_timeout_error()),
-        })
-    }
-
-    /// Returns a connection to another gateway than `current_index`, if that accepts the session.
-    /// Otherwise the present connection is still usable: the offer has no request, so no owner
-    /// learns of it.
-    async fn try_move_session(
-        &mut self,
-        current_index: usize,
-    ) -> Result<Option<Upstream<'a>>, LastOutput> {
-        assert!(self.copy.is_movable(), "the session has state that a move would lose");
-        let (now, mut frames) = (Instant::now(), Vec::new());
-        self.last_move_time = Some(now);
-        let Some(assignment) = self.pool.assign_gateway(&[current_index]) else { return Ok(None) };
-        if self.copy.write_resumption(&mut frames).is_err() {
-            return Ok(None);
-        }
-        Ok(match self.offer_session(assignment.gateway, frames, now + MOVE_TIMEOUT).await? {
-            Some((GatewayEvent::Resumed, peer)) => Some(Upstream { assignment, peer }),
-            _ => None,
         })
     }
 

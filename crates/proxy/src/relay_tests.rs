@@ -1,14 +1,18 @@
 //! Runs a session against mock gateways, which answer each query with their index.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use bytes::Bytes;
 use celldb_config::Address;
 use celldb_postgres_wire::backend::{encode_fatal_error, write_backend_key};
+use celldb_postgres_wire::frontend::FLUSH_MESSAGE;
 use celldb_postgres_wire::startup::ProxyPurpose;
 use celldb_protocol::proxy::{DATA_TAG, FRAME_HEADER_BYTES, ProxyReply, ToProxy, write_frame};
 use celldb_protocol::session::{StateChange, TransactionState};
@@ -19,6 +23,7 @@ use tokio::task::{LocalSet, spawn_local};
 
 use crate::Proxy;
 use crate::gateways::GatewayPool;
+use crate::login::log_in;
 use crate::peer::Peer;
 use crate::relay::serve_client;
 use crate::slowness::Speed;
@@ -29,6 +34,7 @@ struct MockCell {
     user: Option<&'static str>,
     refuses_resumptions: bool,
     resumption_count: Cell<u32>,
+    probed_indexes: RefCell<Vec<usize>>,
 }
 
 fn encode_startup_packet(cell: &MockCell) -> Vec<u8> {
@@ -64,11 +70,21 @@ async fn serve_session(mut socket: TcpStream, index: u8, cell: Rc<MockCell>) -> 
         let frame = peer.receive_frame().await?;
         assert_eq!(frame[0], DATA_TAG);
         reply.progress.changes.clear();
+        if frame[FRAME_HEADER_BYTES..] == *FLUSH_MESSAGE {
+            cell.probed_indexes.borrow_mut().push(index.into());
+            let reply = ProxyReply { is_last: true, ..ProxyReply::default() };
+            peer.output.extend(ToProxy::Reply(reply).encode_frame());
+            continue;
+        }
         match &frame[2 * FRAME_HEADER_BYTES..] {
             b"begin\0" => reply.progress.transaction = TransactionState::Implicit,
             b"commit\0" => reply.progress.transaction = TransactionState::Idle,
             b"lock\0" => reply.progress.changes.push(StateChange::SessionLocks(true)),
             b"unlock\0" => reply.progress.changes.push(StateChange::SessionLocks(false)),
+            b"stop\0" => {
+                let notice = ToProxy::Heartbeat { zone: String::new(), is_healthy: false };
+                peer.output.extend(notice.encode_frame());
+            }
             _ => {}
         }
         peer.output.extend(ToProxy::Reply(reply.clone()).encode_frame());
@@ -97,7 +113,7 @@ async fn start_session(cell: &Rc<MockCell>) -> (Arc<Proxy>, Peer, usize) {
     let proxy = Arc::new(Proxy { gateways, cancellations: Default::default() });
     let (port, listener) = listen().await;
     let mut client = Peer::new(Box::new(TcpStream::connect(("127.0.0.1", port)).await.unwrap()));
-    spawn_local(serve_client(Arc::clone(&proxy), listener.accept().await.unwrap().0));
+    spawn_local(serve_client(Arc::clone(&proxy), listener.accept().await.unwrap().0, None));
     client.output.extend(encode_startup_packet(cell));
     assert_eq!(client.receive_frame().await.unwrap()[0], b'K');
     let index = receive_gateway_index(&mut client).await;
@@ -162,8 +178,8 @@ fn session_keeps_a_slow_gateway_if_the_other_refuses_it() {
 }
 
 #[test]
-fn only_the_session_of_a_role_keeps_a_slow_gateway() {
-    for (user, expected_move_count) in [("shop", 1), ("shop_readonly", 1), ("clerk", 0)] {
+fn session_of_a_role_leaves_a_slow_gateway_by_a_transfer() {
+    for (user, probe_count) in [("shop", 0), ("shop_readonly", 0), ("clerk", 2)] {
         run_with_stopped_clock(async {
             let cell = Rc::new(MockCell { user: Some(user), ..MockCell::default() });
             let (proxy, mut client, slow_index) = start_session(&cell).await;
@@ -171,7 +187,37 @@ fn only_the_session_of_a_role_keeps_a_slow_gateway() {
             for _ in 0..5 {
                 run_query(&mut client, "select").await;
             }
-            assert_eq!(cell.resumption_count.get(), expected_move_count, "{user}");
+            assert_eq!(cell.resumption_count.get(), 1, "{user}");
+            assert_eq!(cell.probed_indexes.take(), [slow_index, 1 - slow_index][..probe_count]);
         });
     }
+}
+
+#[test]
+fn login_ends_when_its_client_leaves() {
+    run_with_stopped_clock(async {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = Address::new("127.0.0.1", listener.local_addr().unwrap().port());
+        let pool = GatewayPool::new(&[address], None, None);
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        drop(listener.accept().await.unwrap());
+        assert_eq!(socket.peek(&mut [0]).await.unwrap(), 0);
+        let mut client = Peer::new(Box::new(socket));
+        let mut login = pin!(log_in(&pool, &mut client, b""));
+        let result = poll_fn(|context| Poll::Ready(login.as_mut().poll(context))).await;
+        assert!(matches!(result, Poll::Ready(Err(_))), "the login waits for the silent gateway");
+    });
+}
+
+#[test]
+fn lock_holder_ends_if_the_owner_does_not_confirm_its_transfer() {
+    run_with_stopped_clock(async {
+        let cell = Rc::<MockCell>::default();
+        let (_proxy, mut client, index) = start_session(&cell).await;
+        run_query(&mut client, "lock").await;
+        run_query(&mut client, "stop").await;
+        let frame = client.receive_frame().await.unwrap();
+        assert!(frame.windows(6).any(|field| field == b"C08006"), "{frame:?}");
+        assert_eq!(cell.probed_indexes.take(), [index, 1 - index]);
+    });
 }

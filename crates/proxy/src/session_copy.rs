@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use celldb_postgres_wire::backend::{encode_session_error, is_fatal_error, mark_outcome_unknown};
-use celldb_postgres_wire::frontend::SYNC_MESSAGE;
+use celldb_postgres_wire::frontend::{FLUSH_MESSAGE, SYNC_MESSAGE};
 use celldb_postgres_wire::{Frame, UnansweredRequest};
 use celldb_protocol::encoding::{DecodeError, decode, encode};
 use celldb_protocol::proxy::{
@@ -25,6 +25,15 @@ pub enum GatewayEvent {
     Resumed,
     /// The session has nothing that a change of gateway would lose.
     Idle,
+    /// The gateway is about to stop.
+    Stopping,
+    /// The owner has transferred the session from this gateway to another one.
+    Transferred,
+    /// The answer to [`SessionCopy::begin_probe`]. `has_session_locks` is whether it reports locks,
+    /// channels or temporary objects, as that to a transfer does.
+    ProbeAnswered {
+        has_session_locks: bool,
+    },
     /// The gateway has ended or refused the session with this ErrorResponse.
     Fatal(Bytes),
 }
@@ -39,6 +48,10 @@ pub struct SessionCopy {
     /// The number of requests that have been sent.
     sequence: u64,
     request: Option<Request>,
+    /// Whether `request` is the proxy's own.
+    is_probing: bool,
+    /// The client's request, while `is_probing`.
+    deferred_request: Option<Request>,
     has_unacknowledged_reply: bool,
     /// Whether a cancellation has yet to be sent.
     has_cancellation: bool,
@@ -62,6 +75,8 @@ impl SessionCopy {
             resumption_count: 0,
             sequence: 1,
             request: Some(Request { data, retry: Some(ProxyRetry::default()) }),
+            is_probing: false,
+            deferred_request: None,
             has_unacknowledged_reply: false,
             has_cancellation: false,
         }
@@ -71,8 +86,8 @@ impl SessionCopy {
         self.request.is_some()
     }
 
-    pub fn is_streaming(&self) -> bool {
-        matches!(self.state.phase, Phase::Streaming(_))
+    pub fn has_session_locks(&self) -> bool {
+        self.state.has_session_locks
     }
 
     pub fn has_transaction(&self) -> bool {
@@ -92,6 +107,17 @@ impl SessionCopy {
         is_new_statement
     }
 
+    /// Puts a request without effect or output before any request of the client. As the first after a
+    /// resumption, it makes the owner transfer the session's attachment.
+    ///
+    /// # Panics
+    /// Panics if a request has been sent and has not finished.
+    pub fn begin_probe(&mut self) {
+        assert!(!self.is_probing && self.find_sent_request().is_none(), "a request is in flight");
+        let probe = Request { data: Bytes::from_static(FLUSH_MESSAGE), retry: None };
+        (self.deferred_request, self.is_probing) = (self.request.replace(probe), true);
+    }
+
     /// The request still gets its true outcome.
     pub fn cancel_request(&mut self) {
         self.has_cancellation = true;
@@ -104,7 +130,7 @@ impl SessionCopy {
             *retry = Some(ProxyRetry { sent_after: self.position, ..ProxyRetry::default() });
             write_frame(output, DATA_TAG, |output| output.extend_from_slice(data));
         }
-        if std::mem::take(&mut self.has_cancellation) {
+        if !self.is_probing && std::mem::take(&mut self.has_cancellation) {
             self.find_retry().into_iter().for_each(|retry| retry.is_cancelled = true);
             write_control_frame(output, &FromProxy::Cancel);
         }
@@ -132,6 +158,14 @@ impl SessionCopy {
             return Ok(GatewayEvent::Output(frame));
         }
         match decode(body)? {
+            ToProxy::Reply(reply) if self.is_probing && reply.is_last => {
+                let has_session_locks =
+                    reply.progress.changes.contains(&StateChange::SessionLocks(true));
+                let data = self.accept_reply(reply);
+                (self.request, self.is_probing) = (self.deferred_request.take(), false);
+                debug_assert!(data.is_empty(), "the answer to a probe has output");
+                return Ok(GatewayEvent::ProbeAnswered { has_session_locks });
+            }
             ToProxy::Reply(reply) => return Ok(GatewayEvent::Output(self.accept_reply(reply))),
             ToProxy::Resumed => return Ok(GatewayEvent::Resumed),
             ToProxy::Ticket(ticket) => self.ticket = Some(ticket),
@@ -144,7 +178,9 @@ impl SessionCopy {
                     return Ok(GatewayEvent::Idle);
                 }
             }
-            ToProxy::Heartbeat { .. } | ToProxy::Gateways(_) => {}
+            ToProxy::Heartbeat { .. } => return Ok(GatewayEvent::Stopping),
+            ToProxy::Transferred => return Ok(GatewayEvent::Transferred),
+            ToProxy::Gateways(_) => {}
         }
         Ok(GatewayEvent::None)
     }
@@ -167,9 +203,14 @@ impl SessionCopy {
 
     /// Returns whether the session has nothing that a change of gateway would lose.
     pub fn is_movable(&self) -> bool {
-        !(self.has_request() || self.has_transaction() || self.has_held_cursor)
+        self.is_transferable() && !(self.has_held_cursor || self.state.has_session_locks)
+    }
+
+    /// Returns whether the session has logged in, and is between two transactions.
+    pub fn is_transferable(&self) -> bool {
+        !(self.has_request() || self.has_transaction())
             && self.state.phase == Phase::Ready
-            && self.check_resumable().is_ok()
+            && self.ticket.is_some()
     }
 
     /// Fails if no other gateway can continue the session.
@@ -186,6 +227,13 @@ impl SessionCopy {
     /// Appends the frames that resume the session through a new connection. The previous connection
     /// must be closed, so that none of its challenges is answered any more.
     pub fn write_resumption(&mut self, output: &mut Vec<u8>) -> SqlResult<()> {
+        self.check_resumable()?;
+        self.write_offer(output)
+    }
+
+    /// Like [`write_resumption`](Self::write_resumption), for a session without a request in flight
+    /// whose present connection is open. Its locks survive only a transfer.
+    pub fn write_offer(&mut self, output: &mut Vec<u8>) -> SqlResult<()> {
         self.resumption_count += 1;
         self.has_unacknowledged_reply = false;
         let (state, request) = (&self.state, self.find_sent_request());
@@ -215,7 +263,7 @@ impl SessionCopy {
                 "the session has lost its gateway, and its state exceeds {MAX_SNAPSHOT_BYTES} bytes"
             ));
         }
-        let ticket = self.check_resumable()?;
+        let ticket = self.ticket.as_ref().ok_or_else(create_login_error)?;
         write_frame(output, TICKET_TAG, |output| output.extend_from_slice(ticket));
         write_frame(output, CONTROL_TAG, |output| output.extend_from_slice(&snapshot));
         write_frame(output, DATA_TAG, |output| {
@@ -238,10 +286,11 @@ impl SessionCopy {
     /// could deny a commit (I4).
     pub fn adjust_error(&self, error: Bytes) -> Bytes {
         // The first request of a session commits nothing.
-        if self.find_sent_request().is_some() && self.sequence > 1 {
+        if self.find_sent_request().is_some() && self.sequence > 1 && !self.is_probing {
             return mark_outcome_unknown(&error).into();
         }
-        let data = self.request.as_ref().map(|request| &request.data[..]);
+        let request = if self.is_probing { &self.deferred_request } else { &self.request };
+        let data = request.as_ref().map(|request| &request.data[..]);
         UnansweredRequest::from_data(data).adjust_fatal_error(error)
     }
 

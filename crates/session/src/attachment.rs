@@ -9,6 +9,7 @@ use celldb_engine::{Database, block_on};
 use celldb_event_loop::ThinkTimer;
 use celldb_postgres_wire::backend::{create_termination_error, encode_session_error};
 use celldb_protocol::GroupId;
+use celldb_protocol::proxy::ToProxy;
 use celldb_protocol::session::{
     AttachmentId, CallAnswer, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, SessionKey,
     SessionMigration, ToGateway, count_ticks,
@@ -25,10 +26,10 @@ use crate::wait_clock::WaitClock;
 /// A larger reply waits for room on the link.
 const SMALL_REPLY_BYTES: usize = 4 << 10;
 
-/// A session's stay on this node, in one epoch and on one link.
+/// A session's stay on this node, in one epoch. Only a [transfer](Self::transfer) changes its link.
 pub struct Attachment {
-    pub id: AttachmentId,
-    pub link: Rc<Link>,
+    id: Cell<AttachmentId>,
+    link: RefCell<Rc<Link>>,
     pub group: GroupId,
     pub database: Database,
     pub engine: celldb_engine::Session,
@@ -81,8 +82,8 @@ impl Attachment {
         engine: celldb_engine::Session,
     ) -> Self {
         Self {
-            id,
-            link,
+            id: Cell::new(id),
+            link: RefCell::new(link),
             group,
             database,
             engine,
@@ -92,6 +93,23 @@ impl Attachment {
             signals: Signals::default(),
             think_timer: ThinkTimer::default(),
         }
+    }
+
+    pub fn get_id(&self) -> AttachmentId {
+        self.id.get()
+    }
+
+    pub fn get_link(&self) -> Rc<Link> {
+        Rc::clone(&self.link.borrow())
+    }
+
+    /// Ends the session at its present gateway, and continues it as `id` on `link`.
+    pub fn transfer(&self, id: AttachmentId, link: Rc<Link>) {
+        assert!(!self.is_running(), "a request of attachment {:?} is running", self.get_id());
+        self.send(ToGateway::Notification(self.get_id(), ToProxy::Transferred.encode_frame()));
+        self.send(ToGateway::Terminate(self.get_id(), Bytes::new()));
+        self.id.set(id);
+        self.link.replace(link);
     }
 
     pub fn is_closed(&self) -> bool {
@@ -114,13 +132,13 @@ impl Attachment {
 
     /// Closes the attachment and lets the gateway attach the session again.
     pub fn detach(&self) {
-        self.send(ToGateway::Detached(self.id));
+        self.send(ToGateway::Detached(self.get_id()));
         self.close();
     }
 
     /// Like [`detach`](Self::detach), but the session keeps `state`.
     pub fn migrate(&self, state: SessionMigration) {
-        self.send(ToGateway::Migrate(self.id, state));
+        self.send(ToGateway::Migrate(self.get_id(), state));
         self.close();
     }
 
@@ -128,7 +146,7 @@ impl Attachment {
     /// running request may have committed (I4).
     pub fn terminate(&self, error: &SqlError) {
         let message = encode_session_error(error, self.signals.may_have_committed.get());
-        self.send(ToGateway::Terminate(self.id, message.into()));
+        self.send(ToGateway::Terminate(self.get_id(), message.into()));
         self.close();
     }
 
@@ -265,13 +283,13 @@ impl Attachment {
 
     /// Closes the attachment of a session that has continued through another gateway.
     pub fn supersede(&self) {
-        self.send(ToGateway::Terminate(self.id, Bytes::new()));
+        self.send(ToGateway::Terminate(self.get_id(), Bytes::new()));
         self.close();
     }
 
     pub fn challenge_proxy(&self) {
         self.signals.is_challenge_pending.set(true);
-        self.send(ToGateway::ChallengeProxy(self.id));
+        self.send(ToGateway::ChallengeProxy(self.get_id()));
     }
 
     pub fn confirm_proxy(&self) {
@@ -367,14 +385,14 @@ impl Attachment {
 
     /// Waits until bulk data cannot delay other sessions much or overflow the transport's queue.
     async fn wait_for_link_capacity(&self) {
-        while !self.is_closed() && self.link.get_queued_bytes() > LINK_BACKLOG_BYTES {
+        while !self.is_closed() && self.get_link().get_queued_bytes() > LINK_BACKLOG_BYTES {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
 
     pub async fn send_notification(&self, message: Bytes) {
         self.wait_for_link_capacity().await;
-        self.send(ToGateway::Notification(self.id, message));
+        self.send(ToGateway::Notification(self.get_id(), message));
     }
 
     pub async fn send_reply(&self, mut reply: Reply) -> SqlResult<()> {
@@ -389,10 +407,10 @@ impl Attachment {
             if reply.data.len() <= FRAGMENT_BYTES {
                 break;
             }
-            self.send(ToGateway::Fragment(self.id, reply.data.split_to(FRAGMENT_BYTES)));
+            self.send(ToGateway::Fragment(self.get_id(), reply.data.split_to(FRAGMENT_BYTES)));
         }
         self.check_open()?;
-        self.send(ToGateway::Reply(self.id, reply));
+        self.send(ToGateway::Reply(self.get_id(), reply));
         Ok(())
     }
 
@@ -400,7 +418,7 @@ impl Attachment {
     /// next owner can run the statements.
     pub fn check_open(&self) -> SqlResult<()> {
         if self.database.is_closed() {
-            self.send(ToGateway::DatabaseClosed(self.id));
+            self.send(ToGateway::DatabaseClosed(self.get_id()));
             self.close();
         }
         if self.is_closed() { Err(create_closed_error()) } else { Ok(()) }
@@ -408,7 +426,7 @@ impl Attachment {
 
     fn send(&self, body: ToGateway) {
         if !self.is_closed() {
-            self.link.send(body);
+            self.get_link().send(body);
         }
     }
 

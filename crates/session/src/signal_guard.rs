@@ -37,7 +37,9 @@ impl SignalGuard {
             SignalState::Recorded => Ok(()),
             SignalState::SentByEarlierAttempt => Err(create_repeated_signal_error()),
             SignalState::Unrecorded => {
-                let answer = attachment.link.call_gateway(GatewayCall::RecordSignal(attachment.id));
+                let answer = attachment
+                    .get_link()
+                    .call_gateway(GatewayCall::RecordSignal(attachment.get_id()));
                 match attachment.wait_for_answer(answer)? {
                     Some(CallAnswer::Done) => self.0.set(SignalState::Recorded),
                     // Another attempt answers the request.

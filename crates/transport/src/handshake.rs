@@ -151,6 +151,8 @@ pub(crate) async fn dial(
     let mut socket = socket::connect(&peer.address, endpoint.source_ip, connect_timeout).await?;
     if channel == Channel::Forward {
         socket::configure_relayed_socket(&socket)?;
+    } else if channel == Channel::Session {
+        socket::shorten_retransmission_timeout(&socket);
     }
     let (_, version) = Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
     let mut stream = match &endpoint.tls {
@@ -192,6 +194,9 @@ pub(crate) async fn authenticate(
     local_id: NodeId,
     socket: TcpStream,
 ) -> Result<(Stream, Option<NodeId>), HandshakeError> {
+    if channel == Channel::Session {
+        socket::shorten_retransmission_timeout(&socket);
+    }
     let versions = endpoint.active_version.get_accepted_range();
     let mut stream = match &endpoint.tls {
         Some(tls) => Stream::new(tls.get_acceptor().accept(socket).await?, versions.oldest),

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,10 @@ const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The pause after a failed `accept`, whose usual cause is a lack of file descriptors.
 pub(crate) const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Instead of 200 ms. See `journal/bug-lossy-zone-slows-direct-clients.md`.
+const MIN_SESSION_RETRANSMISSION_MICROS: libc::c_int = 20_000;
+/// The socket option of Linux 6.15, which the `libc` crate lacks.
+const TCP_RTO_MIN_US: libc::c_int = 45;
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot listen on {address}: {error}")]
@@ -118,6 +123,17 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     )?;
     let round_trip = RoundTrip::from_socket(stream);
     socket.set_tcp_user_timeout(Some(round_trip.extend_timeout(UNACKNOWLEDGED_DATA_TIMEOUT)))
+}
+
+/// Makes a lost packet between a gateway and an owner delay its clients only briefly. An older kernel
+/// refuses the option, and keeps its own minimum.
+pub(crate) fn shorten_retransmission_timeout(stream: &TcpStream) {
+    let micros = MIN_SESSION_RETRANSMISSION_MICROS;
+    let (pointer, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes at `pointer`, which are those of `micros`.
+    unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, length)
+    };
 }
 
 #[cfg(test)]

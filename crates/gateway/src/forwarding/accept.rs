@@ -26,13 +26,17 @@ pub async fn serve_forwarded_stream(gateway: Rc<Gateway>, mut stream: Stream) {
 
 /// Returns an accepted session, and the length of its request in flight.
 async fn accept_offer<'a>(
-    gateway: &'a Gateway,
+    gateway: &'a Rc<Gateway>,
     stream: &mut Stream,
 ) -> io::Result<Option<(Connection<'a>, usize)>> {
     let offer = match read_message(stream).await? {
         ForwardRequest::Offer(offer) => *offer,
         ForwardRequest::Cancel(key) => {
             gateway.cancel_current_request(key).await;
+            return Ok(None);
+        }
+        ForwardRequest::Depart(key) => {
+            gateway.begin_departure(key);
             return Ok(None);
         }
     };
@@ -48,6 +52,10 @@ async fn accept_offer<'a>(
 
 async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection<'_>> {
     let Offer { database, salt, mut session } = offer;
+    // The sender tries another gateway for a session that is not new.
+    if !session.is_new() {
+        gateway.update_multiplexer(|multiplexer| multiplexer.check_not_stopping())?;
+    }
     let entry =
         gateway.databases.find_arrived_database(database, &session.state.database_name).await?;
     let Login { access, password_number } = session.state.login;

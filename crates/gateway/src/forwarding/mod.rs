@@ -23,6 +23,9 @@ enum ForwardRequest {
     /// sent them, the sender can offer the session elsewhere.
     Offer(Box<Offer>),
     Cancel(CancelKey),
+    /// The sender is stopping, so the session should end between two transactions. A gateway of an
+    /// earlier release closes the stream.
+    Depart(CancelKey),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -133,6 +133,7 @@ impl Forwarder {
             _ = relay_bytes(input, client_reader, server_writer, admit_input) => {}
             _ = relay_bytes(output, server_reader, client_writer, async || throttle.wait_for_turn().await) => {}
             () = gateway.wait_for_eviction() => {}
+            () = cell.relay_departure(mailbox, gateway.config.id, cancel_key) => {}
         }
         Ok(Bytes::new())
     }
@@ -211,6 +212,19 @@ impl RemoteCell {
         write_message(&mut stream, request).await?;
         let reply = read_message(&mut stream).await?;
         Ok((stream, reply))
+    }
+
+    /// Never returns. Only the other gateway knows where the session's transactions end.
+    async fn relay_departure(&self, mailbox: &Mailbox, gateway: NodeId, key: CancelKey) {
+        loop {
+            mailbox.departure.notified().await;
+            if let Ok(mut stream) = Box::pin(self.network.open_stream(gateway)).await
+                && write_message(&mut stream, &ForwardRequest::Depart(key)).await.is_ok()
+            {
+                stream.read_u8().await.ok();
+                return std::future::pending().await;
+            }
+        }
     }
 
     /// Returns when this gateway ends the session.

@@ -169,7 +169,7 @@ impl Multiplexer {
         LogPosition { lsn: Lsn(committed_lsn + lsn_offset), lsn_offset }
     }
 
-    fn notify_proxy(&mut self, id: SessionId, message: &ToProxy) {
+    pub(super) fn notify_proxy(&mut self, id: SessionId, message: &ToProxy) {
         self.actions.push_back(Action::Deliver(id, Delivery::Notification(message.encode_frame())));
     }
 }

@@ -40,7 +40,8 @@ impl Multiplexer {
     pub(super) fn redirect_session(&mut self, id: SessionId) -> bool {
         let is_redirected = self.redirection.as_ref().is_some_and(|state| id <= state.last_session)
             && self.sessions[&id].is_proxied();
-        if !(self.is_shutting_down() || is_redirected) || !self.sessions[&id].can_reconnect() {
+        let is_departing = self.is_shutting_down() || self.sessions[&id].departure_age.is_some();
+        if !(is_departing || is_redirected) || !self.sessions[&id].can_reconnect() {
             return false;
         }
         self.evict_session(id, create_shutdown_error());

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use celldb_postgres_wire::frontend::FLUSH_MESSAGE;
 use celldb_postgres_wire::{UnansweredRequest, binds_paged_query, starts_with_bare_sync};
+use celldb_protocol::credentials::Login;
 use celldb_protocol::session::{
     Attachment, AttachmentId, DetachedSession, ElapsedWait, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
     MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, STREAM_COMMAND_SETTING, SavedStatement,
@@ -22,8 +24,7 @@ const MAX_OWNER_FAILURE_COUNT: usize = 2;
 /// The memory of a saved statement, apart from its name, text and parameter types.
 const STATEMENT_OVERHEAD_BYTES: usize = 160;
 
-/// The request with which an idle session attaches. It has no effect and no output.
-const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
+const ROLE_TRANSFER_TICK_COUNT: u32 = 20;
 
 /// PostgreSQL's limit for `application_name`.
 const MAX_APPLICATION_NAME_BYTES: usize = 63;
@@ -50,6 +51,8 @@ pub(super) struct Session {
     /// The client's request, while `request` is a reattachment.
     deferred_request: Option<PendingRequest>,
     pub hold: Option<Hold>,
+    /// The ticks since the session was asked to leave, because a gateway on its path is stopping.
+    pub departure_age: Option<u32>,
 }
 
 /// Why a session's request is not sent although its group may have an owner.
@@ -159,6 +162,7 @@ impl Session {
             request: None,
             deferred_request: None,
             hold: None,
+            departure_age: None,
         }
     }
 
@@ -221,13 +225,28 @@ impl Session {
         let state = &self.state;
         let is_refusable = !self.follows_flush
             && self.get_unanswered_request() == UnansweredRequest::Other
-            && state.original_key.is_none();
-        // A proxy sends the request to another gateway.
-        let is_resumable = self.is_proxied() && self.sequence > 1;
+            && !self.is_proxied();
+        // A proxy sends the request to another gateway. Its probe may be about to transfer locks.
+        let is_probe = self.request.as_ref().is_some_and(|request| request.data == FLUSH_MESSAGE);
+        let is_resumable = self.is_proxied() && self.sequence > 1 && !is_probe;
         self.is_idle()
-            && !(self.has_held_cursor || state.has_session_locks)
+            && !self.has_retained_state()
+            && !self.awaits_role_transfer()
             && state.migration.is_none()
             && (is_refusable || is_resumable)
+    }
+
+    /// Returns whether the session has state that ends with its attachment.
+    pub fn has_retained_state(&self) -> bool {
+        self.has_held_cursor || self.state.has_session_locks
+    }
+
+    /// Returns whether the session of a role has just been asked to leave. Unlike a transfer, its
+    /// resumption would depend on the role's password.
+    pub fn awaits_role_transfer(&self) -> bool {
+        self.is_proxied()
+            && self.state.login.access.is_role()
+            && self.departure_age.is_some_and(|age| age < ROLE_TRANSFER_TICK_COUNT)
     }
 
     pub fn is_proxied(&self) -> bool {
@@ -438,6 +457,9 @@ impl Session {
         let has_named_change = reply.progress.changes.iter().any(changes_named_state);
         self.state.apply_progress(reply.progress, &request.data);
         self.state.begin_time = reply.begin_time;
+        if self.state.login.access.is_role() && self.state.resumption_count > Some(0) {
+            self.state.login.password_number = Login::ACCEPTED_ROLE_NUMBER;
+        }
         self.state.has_only_reads = reply.has_only_reads;
         let data = join_fragments(std::mem::take(&mut request.reply_prefix), reply.data);
         if reply.is_last && !request.is_reattachment() {

@@ -86,7 +86,11 @@ impl SessionServer {
         let call_gateway = |Slot { attachment, .. }: &Slot| {
             let lsn = attachment.database.get_log().get_committed_lsn();
             let wait = attachment.wait_clock.describe_wait();
-            attachment.link.call_gateway(GatewayCall::AdvanceRetry(attachment.id, lsn, wait))
+            attachment.get_link().call_gateway(GatewayCall::AdvanceRetry(
+                attachment.get_id(),
+                lsn,
+                wait,
+            ))
         };
         waiters.map(Rc::as_ref).map(call_gateway).collect()
     }
@@ -96,7 +100,7 @@ impl SessionServer {
     async fn confirm_replies(&self, scope: HoldScope) {
         let mut answers = BTreeMap::new();
         for slot in self.slots.borrow().values().filter(|slot| slot.is_in(scope)) {
-            let link = &slot.attachment.link;
+            let link = slot.attachment.get_link();
             if link.get_confirmed_count() < slot.required_message_count.get() {
                 let call_gateway = || link.call_gateway(GatewayCall::ConfirmReplies);
                 answers.entry((link.id.gateway, link.id.gateway_boot)).or_insert_with(call_gateway);

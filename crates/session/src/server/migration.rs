@@ -11,7 +11,7 @@ use celldb_protocol::{DatabaseId, Lsn, Round};
 use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 
-use super::{HoldScope, SessionServer, Slot, get_session_key};
+use super::{HoldScope, SessionServer, Slot};
 use crate::notifications::Listener;
 
 /// Bounds the locks and channels of one database, so that they fit in the transport's queue.
@@ -99,10 +99,9 @@ impl SessionServer {
             let result = database.close_for_migration(id, slots.len() as u32);
             let mut attachments = Vec::new();
             for slot in slots.iter().filter(|_| result.is_ok()) {
-                let link = &slot.attachment.link;
-                attachments
-                    .push((get_session_key(link, slot.attachment.id), slot.attachment.id.number));
-                links.insert((link.id.gateway, link.id.gateway_boot), Rc::clone(link));
+                let link = slot.attachment.get_link();
+                attachments.push((slot.get_key(), slot.attachment.get_id().number));
+                links.insert((link.id.gateway, link.id.gateway_boot), link);
                 slot.attachment.migrate(slot.save_state(id));
                 self.remove_if_finished(slot);
             }

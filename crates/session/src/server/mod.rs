@@ -97,9 +97,8 @@ impl EventSource for Receiver<SessionMessage> {
 
 /// An attached session.
 struct Slot {
-    key: SessionKey,
     login: Login,
-    resumption: Option<Resumption>,
+    resumption: Cell<Option<Resumption>>,
     attachment: Rc<Attachment>,
     /// Empty while a request has the session.
     session: Cell<Option<Box<Session>>>,
@@ -124,6 +123,12 @@ struct Slot {
     has_delayed_refusal: Cell<bool>,
     /// The session is one of an operator's command.
     is_operator: bool,
+}
+
+impl Slot {
+    fn get_key(&self) -> SessionKey {
+        get_session_key(&self.attachment.get_link(), self.attachment.get_id())
+    }
 }
 
 struct QueuedJob {
@@ -411,16 +416,19 @@ impl SessionServer {
         let Some(data) = link.assemble_request(id, &mut request) else {
             return link.send(ToGateway::Detached(id));
         };
+        if self.try_transfer_session(link, id, request.attachment.as_deref(), &data).is_some() {
+            return;
+        }
         let target =
             request.attachment.as_ref().map(|attachment| (attachment.group, attachment.epoch));
         let mut predecessor = None;
         let restoration = request.attachment.and_then(|attachment| {
             let slot = self.create_slot(link, id, &attachment)?;
-            self.active_slots.borrow_mut().remove(&slot.key);
+            self.active_slots.borrow_mut().remove(&slot.get_key());
             predecessor = self
                 .slots
                 .borrow_mut()
-                .insert(slot.key, Rc::clone(&slot))
+                .insert(slot.get_key(), Rc::clone(&slot))
                 .map(|slot| Rc::clone(&slot.attachment));
             predecessor.iter().for_each(|attachment| attachment.close());
             predecessor = self.fence_other_gateways(&slot).or(predecessor.take());
@@ -537,9 +545,8 @@ impl SessionServer {
             Session::new(receipt_key, Rc::clone(&attachment), context, Rc::clone(&self.shared));
         let session = Cell::new(Some(Box::new(session)));
         Some(Rc::new(Slot {
-            key,
             login,
-            resumption,
+            resumption: Cell::new(resumption),
             attachment,
             session,
             has_started_job: Cell::new(false),
@@ -583,7 +590,7 @@ impl SessionServer {
         let is_refused = job.is_refused;
         slot.quorum_watch.restart();
         if !slot.attachment.is_closed() {
-            self.active_slots.borrow_mut().insert(slot.key, Rc::clone(&slot));
+            self.active_slots.borrow_mut().insert(slot.get_key(), Rc::clone(&slot));
         }
         let server = Rc::clone(self);
         tokio::task::spawn_local(async move {
@@ -596,7 +603,7 @@ impl SessionServer {
                     .await;
             std::mem::forget(guard);
             if !slot.was_restorable.get() || has_session_locks || session.has_partial_replies() {
-                slot.required_message_count.set(slot.attachment.link.get_sent_count());
+                slot.required_message_count.set(slot.attachment.get_link().get_sent_count());
             }
             server.finish_job(&slot, session, is_refused);
         });
@@ -626,12 +633,12 @@ impl SessionServer {
 
     fn find_slot(&self, link: &Link, id: AttachmentId) -> Option<Rc<Slot>> {
         let slots = self.slots.borrow();
-        slots.get(&get_session_key(link, id)).filter(|slot| slot.attachment.id == id).cloned()
+        slots.get(&get_session_key(link, id)).filter(|slot| slot.attachment.get_id() == id).cloned()
     }
 
     fn detach_closed_links(&self) {
         if self.links.borrow_mut().take_closure() {
-            self.detach_sessions(|attachment| attachment.link.is_closed());
+            self.detach_sessions(|attachment| attachment.get_link().is_closed());
         }
     }
 
@@ -703,7 +710,7 @@ fn get_session_key(link: &Link, id: AttachmentId) -> SessionKey {
 /// Removes `slot` from `slots`, unless a later attachment has replaced it.
 fn remove_slot(slots: &RefCell<FxHashMap<SessionKey, Rc<Slot>>>, slot: &Rc<Slot>) {
     let mut slots = slots.borrow_mut();
-    if slots.get(&slot.key).is_some_and(|current| Rc::ptr_eq(current, slot)) {
-        slots.remove(&slot.key);
+    if slots.get(&slot.get_key()).is_some_and(|current| Rc::ptr_eq(current, slot)) {
+        slots.remove(&slot.get_key());
     }
 }

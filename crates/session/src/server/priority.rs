@@ -55,7 +55,7 @@ fn is_boundary_request(session: &Session, request: &[u8]) -> bool {
                         || session.has_prepared_text(bind.statement, is_boundary_text))
             }
             Ok(FrontendMessage::Describe(_) | FrontendMessage::Execute { .. }) => true,
-            message => matches!(message, Ok(FrontendMessage::Sync)),
+            message => matches!(message, Ok(FrontendMessage::Sync | FrontendMessage::Flush)),
         })
 }
 

@@ -29,6 +29,7 @@ mod transaction;
 mod utility;
 
 use std::cell::RefCell;
+use std::ops::ControlFlow;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -37,7 +38,9 @@ use celldb_config::CellSettings;
 use celldb_engine::run_coroutine;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_postgres_wire::frontend::FrontendMessage;
-use celldb_postgres_wire::{Frame, is_session_cleanup, split_frame, starts_with_bare_sync};
+use celldb_postgres_wire::{
+    Frame, is_session_cleanup, list_frames, split_frame, starts_with_bare_sync,
+};
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{
     Phase, Retry, SessionKey, SessionMigration, SessionState, StateChange, TransactionState,
@@ -234,6 +237,11 @@ impl Session {
         self.block.status == Status::Idle
     }
 
+    pub fn is_ready_for_transaction(&self) -> bool {
+        let progress = &self.output.progress;
+        (progress.phase, progress.transaction) == (Phase::Ready, TransactionState::Idle)
+    }
+
     pub fn get_statement_timeout(&self) -> Option<Duration> {
         self.context.settings.borrow().get_values().statement_timeout
     }
@@ -304,8 +312,10 @@ impl Session {
         self.context.setval_guard.begin_request(job.sequence);
         self.context.signal_guard.begin_request(retry);
         self.attachment.wait_clock.begin_request(retry.and_then(|retry| retry.elapsed_wait));
-        if let Some(restoration) = job.restoration {
-            self.restore_state(*restoration, &job.data)?;
+        if let Some(restoration) = job.restoration
+            && self.restore_state(*restoration, &job.data)?.is_break()
+        {
+            return Ok(());
         }
         let mut request_memory = WorkingMemory::new(&self.accounts.memory);
         // Drivers raise the error of a cleanup from the call that has committed before it (I4).
@@ -595,11 +605,12 @@ impl Session {
     }
 
     /// Adopts the state that an earlier attachment left, including a commit of this very request.
+    /// Breaks if the output is the whole answer, after which the session ends.
     fn restore_state(
         &mut self,
         Restoration { mut state, retry }: Restoration,
         request: &[u8],
-    ) -> SqlResult<()> {
+    ) -> SqlResult<ControlFlow<()>> {
         // The search for a receipt waits until all migrating sessions have done this.
         if let Some(migration) = state.migration.take() {
             self.restore_migration(*migration)?;
@@ -620,8 +631,15 @@ impl Session {
             metrics::counter!("celldb_compute_resolved_requests_total", "outcome" => outcome)
                 .increment(1);
             if let Some((data, progress)) = reply {
+                // A request that has taken the session's first lock must not seem to have succeeded.
+                let had_locks = state.has_session_locks;
                 state.apply_progress(progress.clone(), request);
                 (self.output.buffer, self.output.progress) = (data, progress);
+                // lib/pq repeats a statement that gets any FATAL error, also 08007.
+                if had_locks && self.has_lost_locks(&state) && self.try_complete_receipt(request) {
+                    self.attachment.terminate_after_commit(create_lost_locks_error());
+                    return Ok(ControlFlow::Break(()));
+                }
             }
         }
         // The gate has confirmed all that the client has read, so such a commit needs no owner.
@@ -660,7 +678,28 @@ impl Session {
         {
             self.attachment.cancel_on_request();
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn has_lost_locks(&self, state: &SessionState) -> bool {
+        state.has_session_locks && !self.has_session_locks
+    }
+
+    /// Completes the receipt in the output, if the rest of `request` only asks for ReadyForQuery.
+    fn try_complete_receipt(&mut self, request: &[u8]) -> bool {
+        let Output { buffer, progress, .. } = &mut self.output;
+        let rest = request.get(progress.message_offset as usize..).unwrap_or_default();
+        let tags = list_frames(rest).map(|frame| frame.tag).filter(|tag| *tag != b'H');
+        match (progress.transaction, progress.phase, &Vec::from_iter(tags.take(2))[..]) {
+            (TransactionState::Idle, Phase::Ready, []) => {}
+            (TransactionState::Idle, Phase::Ready | Phase::SkipToSync, b"S")
+            | (TransactionState::Idle, Phase::QUERY_END, b"Q") => {
+                backend::write_ready_for_query(buffer, self.block.get_wire_status());
+            }
+            _ => return false,
+        }
+        (progress.message_offset, progress.phase) = (request.len() as u32, Phase::Ready);
+        true
     }
 
     /// Sets `has_session_locks` if the migration is still valid.
@@ -682,11 +721,8 @@ impl Session {
     }
 
     fn restore_session_objects(&mut self, state: &mut SessionState) -> SqlResult<()> {
-        if state.has_session_locks && !self.has_session_locks {
-            return Err(sql_error!(
-                CONNECTION_FAILURE,
-                "the session has lost its advisory locks, channels or temporary objects in a takeover"
-            ));
+        if self.has_lost_locks(state) {
+            return Err(create_lost_locks_error());
         }
         if state.resumption_count.is_some_and(|count| count > 0) {
             normalize_supplied_settings(state)?;
@@ -712,6 +748,13 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.set_temporary_objects(false);
     }
+}
+
+fn create_lost_locks_error() -> SqlError {
+    sql_error!(
+        CONNECTION_FAILURE,
+        "the session has lost its advisory locks, channels or temporary objects in a takeover"
+    )
 }
 
 /// Returns the error of every statement that needs the database, if the request is refused.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use celldb_engine::{SessionContext, read_clock};
 use celldb_postgres_wire::backend::{self, Severity, create_password_error};
-use celldb_protocol::credentials::{Access, ROLE_PASSWORD_PARAMETER, RolePassword};
+use celldb_protocol::credentials::{Access, Login, ROLE_PASSWORD_PARAMETER, RolePassword};
 use celldb_protocol::session::SessionState;
 use celldb_sql_catalog::{
     Catalog, DATABASE_ID, OWNER_ROLE_ID, REPLICATION_ROLE_SETTING, Role, SessionRoles,
@@ -78,8 +78,13 @@ impl Session {
         let catalog = self.read_at_login(Self::get_catalog);
         self.block.refusal = refusal;
         let catalog = catalog?;
-        let role =
-            self.find_login_role(&catalog).inspect_err(|error| self.log_failed_login(error))?;
+        let is_accepted = self.context.login.password_number == Login::ACCEPTED_ROLE_NUMBER;
+        let role = match catalog.find_role(self.context.get_login_role_id()) {
+            Some(role) if is_accepted => role,
+            _ => {
+                self.find_login_role(&catalog).inspect_err(|error| self.log_failed_login(error))?
+            }
+        };
         let stored_values = [&role.settings, &catalog.get_settings().values]
             .map(|values| values.get(REPLICATION_ROLE_SETTING));
         let supplied = state.database_settings.iter().flatten().chain(&state.settings);

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use celldb_gateway::multiplexer::Delivery;
 use celldb_postgres_wire::backend::write_message;
 use celldb_postgres_wire::{Frame, Reader, split_frame};
+use celldb_protocol::credentials::Access;
 use celldb_protocol::session::SessionId;
 use celldb_sql_executor::testing::{LayoutRewriter, TableLayout};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -149,9 +150,17 @@ impl Client {
     }
 
     pub async fn connect_through_proxy(cell: &Rc<SimulatedCell>, gateway_index: usize) -> Self {
+        Self::connect_user_through_proxy(cell, gateway_index, Access::ReadWrite).await
+    }
+
+    pub async fn connect_user_through_proxy(
+        cell: &Rc<SimulatedCell>,
+        gateway_index: usize,
+        access: Access,
+    ) -> Self {
         let mut client = Self::open(cell, gateway_index, &[]);
         client.gateway.update(|multiplexer| multiplexer.close_session(client.id));
-        let (proxy, deliveries) = ProxyHandle::start(cell, gateway_index);
+        let (proxy, deliveries) = ProxyHandle::start(cell, gateway_index, access);
         (client.proxy, client.deliveries) = (Some(proxy), deliveries);
         assert_eq!(client.receive().await, "idle");
         client

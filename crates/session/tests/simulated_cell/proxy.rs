@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use celldb_gateway::multiplexer::{Delivery, ExportedSession};
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
+use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::encoding::decode;
 use celldb_protocol::proxy::{
     CONTROL_TAG, DATA_TAG, FRAME_HEADER_BYTES, FromProxy, ToProxy, read_frame_header,
@@ -29,6 +30,8 @@ pub enum ProxyInput {
     DropOutput,
     /// Resumes through the other gateway. The present one learns it after these milliseconds.
     Switch(u64),
+    /// Has the idle session transferred to the other gateway.
+    Transfer,
 }
 
 pub struct ProxyHandle(UnboundedSender<ProxyInput>);
@@ -38,11 +41,13 @@ impl ProxyHandle {
     pub fn start(
         cell: &Rc<SimulatedCell>,
         gateway_index: usize,
+        access: Access,
     ) -> (Self, UnboundedReceiver<Delivery>) {
         let ((sender, inputs), (client, deliveries)) = (unbounded_channel(), unbounded_channel());
         let state = create_session_state(&[]);
         let original_key = Some(state.process_id as u128);
-        let identity = SessionState { original_key, resumption_count: Some(0), ..state };
+        let login = Login { access, password_number: 0 };
+        let identity = SessionState { login, original_key, resumption_count: Some(0), ..state };
         spawn_local(run_proxy(Rc::clone(cell), gateway_index, identity, inputs, client));
         (Self(sender), deliveries)
     }
@@ -131,7 +136,7 @@ async fn run_proxy(
     let mut copy = SessionCopy::after_login();
     let mut connection = Connection::open(&cell, gateway_index, &identity, None);
     let error = loop {
-        let (mut output, mut switch_delay) = (Vec::new(), None);
+        let (mut output, mut switch_delay, mut is_transfer) = (Vec::new(), None, false);
         tokio::select! {
             biased;
             input = inputs.recv() => match input {
@@ -143,6 +148,7 @@ async fn run_proxy(
                 }
                 Some(ProxyInput::DropOutput) => connection.is_output_dropped = true,
                 Some(ProxyInput::Switch(milliseconds)) => switch_delay = Some(milliseconds),
+                Some(ProxyInput::Transfer) => is_transfer = true,
             },
             frame = connection.receiver.recv(), if !connection.is_output_dropped => {
                 match frame.map(|frame| copy.handle_frame(frame, &mut output).unwrap()) {
@@ -153,6 +159,25 @@ async fn run_proxy(
                         false => Delivery::Last(data),
                     })),
                     Some(_) => {}
+                }
+            }
+        }
+        if is_transfer {
+            let (mut frames, mut probe) = (Vec::new(), Vec::new());
+            copy.write_offer(&mut frames).unwrap();
+            gateway_index = 1 - gateway_index;
+            let next = Connection::open(&cell, gateway_index, &identity, Some(frames));
+            let mut previous = std::mem::replace(&mut connection, next);
+            copy.begin_probe();
+            copy.write_unsent(&mut probe);
+            connection.send(1, probe.into());
+            loop {
+                let frame =
+                    previous.receiver.recv().await.expect("the owner confirms the transfer");
+                match copy.handle_frame(frame, &mut Vec::new()).unwrap() {
+                    GatewayEvent::Output(data) => drop(client.send(Delivery::Notification(data))),
+                    GatewayEvent::Transferred => break,
+                    _ => {}
                 }
             }
         }

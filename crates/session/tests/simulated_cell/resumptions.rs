@@ -137,6 +137,127 @@ fn a_gateway_that_shuts_down_fails_no_transaction() {
     });
 }
 
+async fn transfer_session(client: &Client) {
+    send_input(client, ProxyInput::Transfer);
+    sleep_millis(500).await;
+}
+
+#[test]
+fn a_transfer_keeps_locks_temporary_tables_and_cursors() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("SELECT pg_advisory_lock(1); CREATE TEMP TABLE drafts AS SELECT 7 AS a").await;
+        client.query("DECLARE rows CURSOR WITH HOLD FOR SELECT 8 AS a").await;
+        cell.gateways[0].update(|multiplexer| multiplexer.begin_shutdown());
+        sleep_millis(5000).await;
+        transfer_session(&client).await;
+        cell.network.set_cut(GATEWAYS[0], cell.get_owner_id(), true);
+        cell.network.set_cut(GATEWAYS[0], GATEWAYS[1], true);
+        sleep_millis(5000).await;
+        let mut other = Client::connect(&cell, 1).await;
+        let try_lock = "SELECT pg_try_advisory_lock(1) AS a";
+        assert_eq!(other.query(try_lock).await, "<a>; (f); SELECT 1; idle");
+        assert_eq!(client.query("TABLE drafts").await, "<a>; (7); SELECT 1; idle");
+        assert_eq!(client.query("FETCH rows").await, "<a>; (8); FETCH 1; idle");
+    });
+}
+
+#[test]
+fn a_transferred_lock_follows_a_handoff_and_ends_with_a_takeover() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("SELECT pg_advisory_lock(1)").await;
+        transfer_session(&client).await;
+        assert!(cell.migrate_sessions().await);
+        cell.fail_over(false);
+        let mut other = Client::connect(&cell, 0).await;
+        let answer = other.query("SELECT pg_try_advisory_lock(1) AS a").await;
+        assert_eq!(answer, "<a>; (f); SELECT 1; idle");
+        sleep_millis(500).await;
+        transfer_session(&client).await;
+        cell.fail_over(false);
+        assert_eq!(client.receive().await, "FATAL 08006");
+    });
+}
+
+#[test]
+fn a_transfer_keeps_every_notification_in_order() {
+    run_scenario(async |cell| {
+        let mut listener = connect_with_table(&cell).await;
+        listener.query("LISTEN events").await;
+        let mut sender = Client::connect(&cell, 0).await;
+        for index in 0..200 {
+            if index % 50 == 10 {
+                send_input(&listener, ProxyInput::Transfer);
+            }
+            sender.query(&format!("NOTIFY events, '{index}'")).await;
+            sleep_millis(5).await;
+        }
+        for index in 0..200 {
+            let notification = listener.receive().await;
+            let mut words = notification.split(|character: char| !character.is_ascii_digit());
+            assert_eq!(
+                words.rfind(|word| !word.is_empty()),
+                Some(&*index.to_string()),
+                "{notification}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_transferred_role_outlives_its_password_until_it_resumes() {
+    run_scenario(async |cell| {
+        let mut owner = connect_with_table(&cell).await;
+        let access = create_user(&mut owner, "clerk", "").await;
+        let mut clerk = Client::connect_user_through_proxy(&cell, 0, access).await;
+        owner.query("ALTER ROLE clerk NOLOGIN PASSWORD NULL").await;
+        transfer_session(&clerk).await;
+        for _ in 0..2 {
+            assert_eq!(clerk.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; idle");
+            cell.fail_over(true);
+        }
+        switch_gateway(&clerk);
+        sleep_millis(500).await;
+        assert_eq!(clerk.query("SELECT 1").await, "FATAL 28P01");
+    });
+}
+
+#[test]
+fn a_forwarded_session_departs_between_two_transactions() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("BEGIN; SELECT 1").await;
+        assert!(cell.gateways[0].update(|multiplexer| multiplexer.advance_departure(client.id)));
+        assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+        assert_eq!(client.query("BEGIN").await, "FATAL 57P03");
+    });
+}
+
+#[test]
+fn a_lock_holder_gets_the_result_of_its_commit_before_a_takeover_ends_it() {
+    let insert = "INSERT INTO items VALUES (1)";
+    for (messages, expected) in [
+        (Messages::new().query(insert), "INSERT 0 1; idle"),
+        (Messages::new().run(insert).sync(), "parsed; bound; INSERT 0 1; idle"),
+        (Messages::new().query(insert).query("SELECT 1"), "FATAL 08007"),
+    ] {
+        run_scenario(async |cell| {
+            connect_with_table(&cell).await;
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("SELECT pg_advisory_lock(1)").await;
+            cell.get_log().set_stalled(true);
+            client.submit(messages);
+            sleep_millis(100).await;
+            cell.fail_over(true);
+            assert_eq!(client.receive().await, expected);
+            if expected.ends_with("idle") {
+                assert_eq!(client.receive().await, "FATAL 08006");
+            }
+        });
+    }
+}
+
 #[test]
 fn a_cancellation_without_a_gateway_does_not_affect_a_later_request() {
     let mut copy = SessionCopy::after_login();
