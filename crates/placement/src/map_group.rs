@@ -26,12 +26,15 @@ pub struct MapGroupHealth {
 /// Returns the map's next replica set, or `None` if it should stay as it is.
 ///
 /// A zone that has fewer than three members gets a candidate. An absent member is removed if a
-/// restart of one more would leave no majority, or to make room for a candidate.
+/// restart of one more would leave no majority, or to make room for a candidate. A drained member
+/// makes room too, while every other member votes.
 pub fn plan_map_members(map: &CellMap, health: &MapGroupHealth) -> Option<Vec<Member>> {
     let members = &map.groups[&GroupId::MAP].members;
-    let candidates = (health.candidates.iter()).filter_map(|&node| {
-        Some(Member { node, zone: map.nodes.get(&node)?.zone, keeps_pages: true })
-    });
+    let is_drained = |node| map.nodes.get(&node).is_some_and(|entry| entry.is_drained);
+    let candidates =
+        health.candidates.iter().filter(|node| !is_drained(**node)).filter_map(|&node| {
+            Some(Member { node, zone: map.nodes.get(&node)?.zone, keeps_pages: true })
+        });
 
     // A new member votes only after it has recovered from a majority of the new set.
     if health.voters.len() >= get_majority(members.len() + 1)
@@ -53,10 +56,17 @@ pub fn plan_map_members(map: &CellMap, health: &MapGroupHealth) -> Option<Vec<Me
     let is_replaceable = |member: &Member| {
         health.expired_members.contains(&member.node) && candidate_zones.contains(&member.zone)
     };
+    let is_leaving = |member: &Member| {
+        is_drained(member.node)
+            && candidate_zones.contains(&member.zone)
+            && members.len() == ZONE_COUNT * MAP_MEMBERS_PER_ZONE
+            && members.iter().all(|other| other == member || health.voters.contains(&other.node))
+    };
     let removed = (members.iter())
         .filter(|member| {
-            health.absent_members.contains(&member.node)
-                && (!has_spare_voter || is_replaceable(member))
+            is_leaving(member)
+                || (health.absent_members.contains(&member.node)
+                    && (!has_spare_voter || is_replaceable(member)))
         })
         .max_by_key(|member| count_members(members, member.zone))?;
     let remaining: Vec<_> = members.iter().copied().filter(|member| member != removed).collect();

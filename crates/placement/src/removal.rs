@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
 use celldb_protocol::map_service::{MapChange, MapChangeError};
-use celldb_protocol::{CellMap, GroupId, NodeId};
+use celldb_protocol::{CellMap, NodeId};
 
 use crate::change::require;
 use crate::layout::{assign_successions, place_map_group};
@@ -28,13 +28,11 @@ pub fn plan_evacuation(map: &CellMap, node: NodeId) -> Vec<MapChange> {
     steps.collect()
 }
 
-/// Checks that `node` could be removed once it has no replica of a data group.
+/// Checks that `node` could be removed once it has no replica.
 pub fn validate_removal(map: &CellMap, node: NodeId) -> Result<(), MapChangeError> {
     let Some(entry) = map.nodes.get(&node) else { return Ok(()) };
     let is_candidate = |other: NodeId| other != node && !map.nodes[&other].is_drained;
-    let map_members =
-        [place_map_group(map).members, map.groups[&GroupId::MAP].members.clone()].concat();
-    let reason = if map_members.iter().any(|member| member.node == node) {
+    let reason = if place_map_group(map).members.iter().any(|member| member.node == node) {
         "holds the cell map, so it can be replaced but not removed"
     } else if !map.list_nodes(Role::Compute).any(is_candidate) {
         "is the only compute node that is not drained"

@@ -310,3 +310,18 @@ fn four_of_seven_members_start_without_another_zone() {
     cell.end_fault(&first_loss);
     write_page(&mut cell).unwrap();
 }
+
+#[test]
+fn drained_substitute_returns_its_membership_to_the_founder() -> TestResult {
+    let options =
+        CellOptions { log_nodes_per_zone: 4, replace_delay_ticks: 100, ..CellOptions::default() };
+    let mut cell = Cell::new(1, options);
+    write_page(&mut cell)?;
+    let founders = list_map_members(&cell);
+    let stop = stop_nodes(&mut cell, &[4], Crash::PowerLoss);
+    cell.wait_until("node 7 is a member", |cell| list_map_members(cell).contains(&7))?;
+    cell.end_fault(&stop);
+    cell.submit_map_change(MapChange::SetDrained { nodes: list_nodes(&[7]), is_drained: true });
+    cell.wait_until("the founders are the members", |cell| list_map_members(cell) == founders)?;
+    cell.verify_map()
+}
