@@ -1,13 +1,17 @@
 //! The part of the multiplexer that ends sessions without waiting for their next request.
 
 use bytes::Bytes;
-use celldb_protocol::GroupId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, get_zone_timeout};
-use celldb_protocol::session::{SessionId, count_ticks};
+use celldb_protocol::session::{HOLD_TIMEOUT, SessionId, count_ticks};
+use celldb_protocol::{GroupId, NodeId};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Multiplexer;
+use super::link::Link;
 use super::session::{Binding, Hold, Session};
+
+/// Compute nodes that were paused together may resume this many ticks apart.
+const RESUMPTION_TICK_COUNT: u64 = 2;
 
 impl Multiplexer {
     /// Returns the groups whose clients must use another gateway.
@@ -45,6 +49,9 @@ impl Multiplexer {
     /// An idle holder of advisory locks acts on them without sending anything, so it must learn at
     /// once that they are gone. A session with a request learns it from the next owner.
     pub(super) fn end_sessions_with_lost_locks(&mut self) {
+        if !self.lock_holders.is_empty() && self.is_cell_silent() {
+            self.silent_cell_tick = Some(self.tick_count);
+        }
         let has_lost_locks = |id: &SessionId| {
             let session = &self.sessions[id];
             session.request.is_none()
@@ -54,18 +61,35 @@ impl Multiplexer {
         ids.into_iter().for_each(|id| self.abort_session(id, create_lost_locks_error()));
     }
 
+    /// Returns whether no gateway of the cell hears any compute node, so that no client gets a lock.
+    fn is_cell_silent(&self) -> bool {
+        let peers = &self.options.peer_gateways;
+        !peers.is_empty()
+            && !self.links.values().any(Link::has_recent_reply)
+            && (peers.keys())
+                .all(|peer| self.offers.get(peer).is_some_and(|offer| offer.has_only_silent_links))
+    }
+
+    /// Returns whether `owner` fell silent with all compute nodes, so that its next message tells
+    /// whether it still has the locks.
+    fn may_be_paused(&self, owner: NodeId) -> bool {
+        self.silent_cell_tick.is_some_and(|tick| self.tick_count - tick <= RESUMPTION_TICK_COUNT)
+            && self.offers.values().all(|offer| !offer.compute_nodes.contains(&owner))
+    }
+
     /// A silent link does not count, because the owner releases its locks after the same timeout.
     /// That is the zone timeout, if the other zones may take this one for dark.
     fn is_current(&self, group: GroupId, binding: Binding) -> bool {
         let zone_tick_count =
             count_ticks(get_zone_timeout(HEARTBEAT_INTERVAL * self.options.silence_tick_count));
         let is_isolated = self.reachability.is_isolated_for(zone_tick_count);
+        let is_open = |link: &Link| match self.may_be_paused(binding.epoch.node) {
+            true => !link.is_silent_for(count_ticks(HOLD_TIMEOUT)),
+            false => link.is_live() && !(is_isolated && link.is_silent_for(zone_tick_count)),
+        };
         self.routes.get(&group).is_some_and(|route| route.owner.epoch == binding.epoch)
-            && self
-                .links
-                .get(&binding.epoch.node)
-                .filter(|link| !(is_isolated && link.is_silent_for(zone_tick_count)))
-                .is_some_and(|link| link.is_live() && link.id.generation == binding.link_generation)
+            && (self.links.get(&binding.epoch.node))
+                .is_some_and(|link| is_open(link) && link.id.generation == binding.link_generation)
     }
 }
 

@@ -98,6 +98,8 @@ struct Route {
 
 struct RelayOffer {
     compute_nodes: Vec<NodeId>,
+    /// Whether the peer hears this gateway, but no compute node.
+    has_only_silent_links: bool,
     age_in_ticks: u32,
 }
 
@@ -112,6 +114,8 @@ pub struct Multiplexer {
     /// Ordered by the tick at which they get their position.
     proxied_sessions: BTreeSet<(u64, SessionId)>,
     tick_count: u64,
+    /// The last tick at which no gateway heard any compute node.
+    silent_cell_tick: Option<u64>,
     reachability: Reachability,
     redirection: Option<Redirection>,
     /// The ticks since the start of a shutdown.
@@ -145,6 +149,7 @@ impl Multiplexer {
             shutdown_tick_count: None,
             proxied_sessions: BTreeSet::new(),
             tick_count: 0,
+            silent_cell_tick: None,
             last_session_id: 0,
             routes: FxHashMap::default(),
             offers: BTreeMap::new(),
@@ -285,12 +290,16 @@ impl Multiplexer {
                 if let Some(&zone) = self.options.peer_gateways.get(&sender).filter(|_| is_mutual) {
                     self.reachability.record_contact(zone);
                 }
+                let has_only_silent_links = is_mutual && reachable_nodes.is_empty();
                 for node in reachable_nodes {
                     if self.links.get(&node).is_some_and(|link| !link.is_live()) {
                         self.reachability.record_better_peer(node);
                     }
                 }
-                self.offers.insert(sender, RelayOffer { compute_nodes, age_in_ticks: 0 });
+                self.offers.insert(
+                    sender,
+                    RelayOffer { compute_nodes, has_only_silent_links, age_in_ticks: 0 },
+                );
             }
             SessionMessage::Probe | SessionMessage::Cancel(..) => {}
         }

@@ -457,6 +457,28 @@ fn an_idle_holder_of_advisory_locks_is_told_when_they_are_lost() {
     }
 }
 
+#[test]
+fn a_holder_of_advisory_locks_waits_for_its_owner_while_no_gateway_hears_a_compute_node() {
+    for has_lost_lock in [false, true] {
+        run_scenario(async |cell| {
+            let mut holder = Client::connect(&cell, 0).await;
+            holder.query("SELECT pg_advisory_lock(1)").await;
+            sleep_millis(1000).await;
+            for (node, gateway) in
+                COMPUTE_NODES.iter().flat_map(|node| GATEWAYS.map(|id| (*node, id)))
+            {
+                cell.network.delay_messages(node, gateway, Duration::from_secs(8));
+            }
+            cell.network.set_cut(GATEWAYS[0], COMPUTE_NODES[0], has_lost_lock);
+            sleep_millis(7000).await;
+            assert_eq!(holder.count_unread_replies(), 0);
+            cell.network.set_cut(GATEWAYS[0], COMPUTE_NODES[0], false);
+            sleep_millis(1200).await;
+            assert_eq!(holder.count_unread_replies(), usize::from(has_lost_lock));
+        });
+    }
+}
+
 /// The other zones may hand the locks to another session after the zone timeout.
 #[test]
 fn an_isolated_gateway_tells_holders_of_advisory_locks_before_the_failure_timeout() {
