@@ -80,6 +80,9 @@ impl Fetcher {
                 self.sources.record_latency(now - sent_at);
                 self.sources.record_source_latency(source, now - sent_at, now);
             }
+            for (node, sent_at) in fetch.tried_sources.iter().filter(|tried| tried.0 != source) {
+                self.sources.record_min_latency(*node, now - sent_at, now);
+            }
             fetch.end_attempt(&mut self.sources);
             self.pending.remove(&id);
             self.hedge_debt = self.hedge_debt.saturating_sub(1);

@@ -21,6 +21,12 @@ const REMOTE_PAGE_COUNT: usize = 24;
 const MIN_REMOTE_SPEEDUP: f32 = 2.0;
 /// The weight of one fetch in the latency of its source. Most samples are 0 or 1 tick.
 const SOURCE_LATENCY_WEIGHT: f32 = 1.0 / 32.0;
+/// The weight of the first fetch after a pause of half of [`PROBE_TICKS`].
+const PROBE_LATENCY_WEIGHT: f32 = 0.5;
+/// A source is slow from this latency on, if another answers [`MIN_SLOWDOWN`] times faster. Smaller
+/// differences also occur between the queues of saturated disks. See `journal/slow-page-replicas.md`.
+const MIN_SLOW_LATENCY_TICKS: f32 = 3.0;
+const MIN_SLOWDOWN: f32 = 6.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct SourceLoad {
@@ -38,6 +44,19 @@ struct SourceLoad {
 impl SourceLoad {
     fn owes_reply(&self) -> bool {
         self.is_unanswered || self.awaited_page_count > 0
+    }
+
+    fn is_due_for_probe(&self, now: Tick) -> bool {
+        now - self.sent_at >= PROBE_TICKS
+    }
+
+    fn has_high_latency(&self, now: Tick) -> bool {
+        self.latency_ticks >= MIN_SLOW_LATENCY_TICKS && !self.is_due_for_probe(now)
+    }
+
+    fn is_much_faster_than(&self, other: &Self, now: Tick) -> bool {
+        now - self.measured_at < 2 * PROBE_TICKS
+            && MIN_SLOWDOWN * self.latency_ticks <= other.latency_ticks
     }
 }
 
@@ -74,8 +93,18 @@ impl SourceLoads {
 
     pub fn record_source_latency(&mut self, source: NodeId, latency: Tick, now: Tick) {
         let load = self.loads.entry(source).or_default();
-        load.latency_ticks += SOURCE_LATENCY_WEIGHT * (latency as f32 - load.latency_ticks);
+        let is_probe = now - load.measured_at >= PROBE_TICKS / 2;
+        let weight = if is_probe { PROBE_LATENCY_WEIGHT } else { SOURCE_LATENCY_WEIGHT };
+        load.latency_ticks += weight * (latency as f32 - load.latency_ticks);
         load.measured_at = now;
+    }
+
+    /// Takes note of an attempt that another source has overtaken after `latency`. Without these
+    /// samples, a slow source would be measured only by its fastest fetches.
+    pub fn record_min_latency(&mut self, source: NodeId, latency: Tick, now: Tick) {
+        if self.loads.get(&source).is_some_and(|load| load.latency_ticks < latency as f32) {
+            self.record_source_latency(source, latency, now);
+        }
     }
 
     /// While every replica has a queue, a pause of one is normal, and another would not be faster.
@@ -99,6 +128,11 @@ impl SourceLoads {
         let get_load = |node| self.loads.get(&node).copied().unwrap_or_default();
         let local_source = candidates.iter().find(|candidate| Some(candidate.zone) == zone);
         let local_latency = local_source.map(|source| get_load(source.node).latency_ticks);
+        let usable_loads = (candidates.iter())
+            .filter(|candidate| candidate.is_responsive && candidate.has_current_pages)
+            .map(|candidate| get_load(candidate.node));
+        // Only the latencies of the others tell a slow source from a saturated cell.
+        let needs_probes = usable_loads.clone().any(|load| load.has_high_latency(now));
         let best = candidates.iter().min_by_key(|candidate| {
             let (load, is_local) = (get_load(candidate.node), Some(candidate.zone) == zone);
             let is_too_slow = !is_local
@@ -106,11 +140,15 @@ impl SourceLoads {
                 && local_latency
                     .is_some_and(|ticks| MIN_REMOTE_SPEEDUP * load.latency_ticks > ticks);
             let is_silent = self.is_silent(candidate.node, now) && now - load.sent_at < PROBE_TICKS;
+            let is_slow = load.has_high_latency(now)
+                && usable_loads.clone().any(|other| other.is_much_faster_than(&load, now));
             let distance = if is_local { 0 } else { REMOTE_PAGE_COUNT };
             (
                 tried_sources.iter().position(|tried| *tried == candidate.node),
                 is_silent || !candidate.is_responsive,
                 !candidate.has_current_pages,
+                !(needs_probes && load.is_due_for_probe(now)),
+                is_slow,
                 is_too_slow,
                 load.awaited_page_count + distance,
             )
@@ -164,6 +202,39 @@ mod tests {
             loads.record_reply(NodeId(1), PROBE_TICKS);
             assert_eq!(select_node(&loads, &[], PROBE_TICKS), 0, "the latencies are outdated");
         }
+    }
+
+    /// Returns how many of 1,000 sequential fetches each source gets.
+    fn count_fetches(loads: &mut SourceLoads, latencies: [Tick; 3], now: &mut Tick) -> [u32; 3] {
+        let mut fetch_counts = [0; 3];
+        for _ in 0..1000 {
+            let index = select_node(loads, &[], *now) as usize;
+            let (node, latency) = (NodeId(index as u32), latencies[index]);
+            loads.add_pages(node, 1, *now);
+            *now += latency.max(1);
+            loads.record_reply(node, *now);
+            loads.record_source_latency(node, latency, *now);
+            loads.remove_pages(node, 1);
+            fetch_counts[index] += 1;
+        }
+        fetch_counts
+    }
+
+    #[test]
+    fn leaves_slow_source_without_a_queue_and_returns_after_its_recovery() {
+        let (mut loads, mut now) = (SourceLoads::default(), PROBE_TICKS);
+        assert_eq!(count_fetches(&mut loads, [0, 0, 0], &mut now)[1], 1000);
+        let slow_counts = count_fetches(&mut loads, [0, 20, 0], &mut now);
+        assert!(slow_counts[1] <= 20, "fetch_counts={slow_counts:?}");
+        count_fetches(&mut loads, [0, 0, 0], &mut now);
+        assert_eq!(count_fetches(&mut loads, [0, 0, 0], &mut now)[1], 1000);
+    }
+
+    #[test]
+    fn only_probes_other_zones_while_all_sources_are_slow() {
+        let (mut loads, mut now) = (SourceLoads::default(), PROBE_TICKS);
+        let fetch_counts = count_fetches(&mut loads, [2, 5, 2], &mut now);
+        assert!(fetch_counts[1] >= 900, "fetch_counts={fetch_counts:?}");
     }
 
     #[test]
