@@ -8,6 +8,8 @@
 
 **Fix.** A compute node stores no counter until it has seen a map with which gateways admit clients.
 
-**Open.** The flush proofs of machines that have not rebooted, and the memory of compute nodes that kept running, still have the raised counters. `accept-state` is then needed, and loses nothing.
+**Without a reboot,** the flush proofs had the raised counters too. A log node now keeps the counter of its previous proof until it has seen such a map.
+
+**Open.** A compute node that keeps running has the raised counters and the map with the rollback in memory. To it, the current disks are a rollback, so it must be stopped with the other nodes. Otherwise `accept-state` is needed, and loses nothing.
 
 **Test.** `tests/known_issues/replicas/current_disks_count_as_rolled_back.py`.

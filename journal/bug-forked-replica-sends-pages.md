@@ -10,6 +10,8 @@
 
 **Cost.** A node that has restarted is no source of pages until it has recovered.
 
-**Open.** A former member takes no part in recoveries, so it cannot find a fork, and it may hold the only pages. It still answers.
+**Former members** take no part in recoveries, so they cannot find a fork. They answer only while fewer than two members have current pages.
 
-**Test.** `forked_replica_sends_no_pages_before_or_after_it_finds_its_fork`.
+**Open.** In that state a former member may hold the only good copy of a page, so a forked one still answers.
+
+**Tests.** `forked_replica_sends_no_pages_before_or_after_it_finds_its_fork` and `former_member_with_a_fork_sends_no_pages_while_the_members_have_them`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use celldb_engine::{DatabaseLog, LogError, LogTraffic};
+use celldb_engine::{CommitKind, DatabaseLog, LogError, LogTraffic};
 use celldb_event_loop::read_uptime;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
@@ -106,8 +106,14 @@ impl DatabaseLog for DatabaseLogHandle {
         self.append_admitted(payload, WriteAdmission::admit_commit)
     }
 
-    fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
-        self.append_admitted(payload, WriteAdmission::admit_freeing_commit)
+    fn append_with_kind(&self, payload: Bytes, kind: CommitKind) -> Result<Lsn, LogError> {
+        let admit = match kind {
+            CommitKind::Ordinary => WriteAdmission::admit_commit,
+            CommitKind::Freeing => WriteAdmission::admit_freeing_commit,
+            CommitKind::MigrationMarker => WriteAdmission::admit_migration_marker,
+            CommitKind::MarkerRemoval => WriteAdmission::admit_marker_removal,
+        };
+        self.append_admitted(payload, admit)
     }
 
     fn get_committed_lsn(&self) -> Lsn {
@@ -116,6 +122,10 @@ impl DatabaseLog for DatabaseLogHandle {
 
     async fn wait_for_capacity(&self) -> Result<(), LogError> {
         self.admission.wait_for_capacity(&self.group_log).await
+    }
+
+    async fn wait_for_page_replicas(&self) {
+        self.admission.wait_for_page_replicas(&self.group_log).await
     }
 
     async fn fetch_pages(

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use crate::append_rights::{AppendRight, AppendRights};
 use crate::log_client::LogClient;
 use crate::moves::ChangeTracker;
+use crate::write_admission::ReserveBudget;
 
 /// A task at the output gate. Dropping `sender` tells it that the epoch has ended.
 struct Waiter {
@@ -34,8 +35,7 @@ pub(crate) struct GroupLog {
     min_fetch_lsns: RefCell<BTreeMap<DatabaseId, Lsn>>,
     /// The databases that are being copied to another cell.
     pub trackers: RefCell<BTreeMap<DatabaseId, Rc<ChangeTracker>>>,
-    /// The size of the commits that have been admitted since the disks became full.
-    pub full_disk_bytes: Cell<usize>,
+    pub reserve_budget: ReserveBudget,
     pub append_rights: AppendRights,
     waiters: RefCell<Vec<Waiter>>,
 }
@@ -50,7 +50,7 @@ impl GroupLog {
             committed_lsn: Cell::default(),
             min_fetch_lsns: RefCell::default(),
             trackers: RefCell::default(),
-            full_disk_bytes: Cell::default(),
+            reserve_budget: ReserveBudget::default(),
             append_rights: AppendRights::default(),
             waiters: RefCell::default(),
         }

@@ -98,7 +98,10 @@ pub(crate) async fn run_handoffs(
     let (mut schedule, mut change_schedule) = (Schedule::default(), Schedule::default());
     loop {
         sleep(HANDOFF_INTERVAL).await;
-        if !client.borrow_owner().is_slow() {
+        // A slow node's handoffs come first, because a change of members may wait for transactions.
+        if !client.borrow_owner().is_slow()
+            || list_handoffs(&balancer.borrow(), &client, true).is_empty()
+        {
             prepare_member_change(&mut change_schedule, &client, &directory, &sessions).await;
         }
         let is_drained = client.borrow_owner().is_drained(node);
@@ -121,7 +124,7 @@ pub(crate) async fn run_handoffs(
         } else {
             hold_idle_group(&sessions, group, previous.is_some(), is_drained).await
         };
-        let _suspensions = match hold.is_some() && is_drained && !is_slow {
+        let _suspensions = match hold.is_some() && (is_drained || is_slow) {
             true => migrate_sessions(&directory, &sessions, group).await,
             false => Vec::new(),
         };

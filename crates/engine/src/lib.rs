@@ -47,7 +47,7 @@ pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
 pub use feed::{ChangeStream, ExportedSnapshot, FeedMessage, OutputOptions};
 pub use interrupt::WaitTimes;
-pub use log::{DatabaseLog, LogError, LogTraffic};
+pub use log::{CommitKind, DatabaseLog, LogError, LogTraffic};
 pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
 pub use preemption::{is_in_host, is_running_sql_code, run_in_host};
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};

@@ -28,6 +28,18 @@ impl From<LogError> for SqlError {
     }
 }
 
+/// Decides which part of the replicas' disks a commit may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitKind {
+    Ordinary,
+    /// It frees far more pages than it writes, or zeroes free pages.
+    Freeing,
+    /// A header that passes sessions to the next owner.
+    MigrationMarker,
+    /// The header with which that owner opens the database again.
+    MarkerRemoval,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LogTraffic {
     pub appended_bytes: u64,
@@ -44,9 +56,9 @@ pub trait DatabaseLog {
     /// durable. An error means that nothing was appended.
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError>;
 
-    /// Like [`append`](Self::append), for a commit that frees far more pages than it writes, or that
-    /// zeroes free pages. It may succeed although `wait_for_capacity` has reported a full disk.
-    fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
+    /// Like [`append`](Self::append). Unless `kind` is ordinary, it may succeed although
+    /// `wait_for_capacity` has reported a full disk.
+    fn append_with_kind(&self, payload: Bytes, _kind: CommitKind) -> Result<Lsn, LogError> {
         self.append(payload)
     }
 
@@ -55,6 +67,9 @@ pub trait DatabaseLog {
 
     /// Waits until the uncommitted tail of the log has room for another commit.
     async fn wait_for_capacity(&self) -> Result<(), LogError>;
+
+    /// Slows a bulk load to the pace of the page replicas. Call it before a commit that may be large.
+    async fn wait_for_page_replicas(&self) {}
 
     /// Returns verified pages that include all commits of earlier epochs and those of this epoch up
     /// to `min_lsn`. They may include later commits of this epoch, but none of a later epoch.

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use crate::advisory_locks::create_advisory_lock;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
-use crate::{Database, LogError, Session};
+use crate::{CommitKind, Database, LogError, Session};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct MigrationMarker {
@@ -111,7 +111,8 @@ impl DatabaseState {
     fn commit_marker(&self, marker: Option<MigrationMarker>) -> SqlResult<Lsn> {
         let mut header = self.header.borrow_mut();
         header.migration = marker;
-        let lsn = self.store.commit_header_on_full_disk(&header.encode())?;
+        let kind = marker.map_or(CommitKind::MarkerRemoval, |_| CommitKind::MigrationMarker);
+        let lsn = self.store.commit_header_on_full_disk(&header.encode(), kind)?;
         self.last_lsn.set(lsn);
         self.header_lsn.set(lsn);
         Ok(lsn)

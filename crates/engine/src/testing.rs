@@ -35,6 +35,8 @@ pub struct MemoryLog {
     pub max_fetch_page_count: Cell<usize>,
     /// How long each fetch takes.
     pub fetch_latency: Cell<Option<Duration>>,
+    /// The calls of `wait_for_page_replicas`.
+    pub page_wait_count: Cell<usize>,
     is_disk_full: Cell<bool>,
     is_fenced: Cell<bool>,
     takeover_time: Option<Instant>,
@@ -167,6 +169,10 @@ impl DatabaseLog for MemoryLog {
 
     fn get_committed_lsn(&self) -> Lsn {
         self.committed_lsn.get()
+    }
+
+    async fn wait_for_page_replicas(&self) {
+        self.page_wait_count.update(|count| count + 1);
     }
 
     async fn wait_for_capacity(&self) -> Result<(), LogError> {

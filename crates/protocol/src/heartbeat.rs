@@ -96,8 +96,12 @@ pub struct LogHeartbeat {
     pub is_healthy: bool,
     /// Whether the sender's group commits or fetches take longer than usual.
     pub is_congested: bool,
-    /// Whether the sender cannot write or copy its pages, because their disk is full or stalled.
+    /// Whether the sender cannot write or copy its pages, because their disk is full, stalled or
+    /// too slow.
     pub cannot_write_pages: bool,
+    /// Whether the reason is a stalled or slow disk.
+    #[serde(with = "Since::<8>")]
+    pub has_slow_pages: bool,
     pub log_space: LogSpace,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,
@@ -132,6 +136,9 @@ pub struct ReplicaReport {
     pub truncated_generation: u32,
     /// Whether the replica's pages are complete and close to the end of its log.
     pub has_current_pages: bool,
+    /// Whether the checkpoints of its pages have kept up with its log for the last minute.
+    #[serde(with = "Since::<8>")]
+    pub has_timely_checkpoints: bool,
     /// Zero for a tail replica. The size includes the pages that are being copied.
     pub usage: GroupUsage,
     /// What the pages take on the disk, after compression and with garbage.

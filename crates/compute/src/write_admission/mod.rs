@@ -2,9 +2,9 @@
 
 mod load_budget;
 mod log_quota;
+mod reserve_budget;
 mod space_throttle;
 
-use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use celldb_engine::LogError;
@@ -14,6 +14,7 @@ use celldb_replication::{Capacity, TICK_INTERVAL, Writer};
 
 use self::load_budget::LoadBudget;
 pub(crate) use self::log_quota::LogQuota;
+pub(crate) use self::reserve_budget::ReserveBudget;
 use self::space_throttle::{RateLimit, SpaceThrottle};
 use crate::group_log::GroupLog;
 use crate::log_client::LogClient;
@@ -22,8 +23,8 @@ use crate::log_client::LogClient;
 const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
 /// A client's commit of this size must also fit on the page replicas. A staged batch has about 1 MiB.
 const MIN_LOAD_COMMIT_BYTES: usize = 256 << 10;
-/// What a group may take from the reserve of full disks to free pages. It zeroes about 1 GiB.
-const MAX_FULL_DISK_BYTES: usize = 8 << 20;
+/// The bulk commits that a database may append while only one page replica lags.
+const SINGLE_LAG_LIMIT: RateLimit = RateLimit { bytes_per_second: 128 << 10, burst_bytes: 1 << 20 };
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit holds locks while it waits, so it is refused after 10 s.
 const MAX_SPACE_POLL_COUNT: usize = 500;
@@ -37,8 +38,8 @@ pub(crate) struct WriteAdmission {
     space_throttle: SpaceThrottle,
     outage_throttle: SpaceThrottle,
     load_budget: LoadBudget,
-    /// Whether the last commit had at least [`MIN_BULK_COMMIT_BYTES`].
-    is_loading: Cell<bool>,
+    /// Counts the commits of at least [`MIN_BULK_COMMIT_BYTES`].
+    bulk_throttle: SpaceThrottle,
 }
 
 impl WriteAdmission {
@@ -49,12 +50,12 @@ impl WriteAdmission {
             space_throttle: SpaceThrottle::new(),
             outage_throttle: SpaceThrottle::new(),
             load_budget: LoadBudget::new(),
-            is_loading: Cell::new(false),
+            bulk_throttle: SpaceThrottle::new(),
         }
     }
 
-    /// Waits for the database's quota, its share of scarce space, a move that copies it, replicas
-    /// whose pages lag, and the writer's window.
+    /// Waits for the database's quota, its share of scarce space, a move that copies it, and the
+    /// writer's window.
     pub async fn wait_for_capacity(&self, log: &GroupLog) -> Result<(), LogError> {
         if let Some(quota) = &self.quota {
             quota.wait_for_tokens().await;
@@ -63,10 +64,14 @@ impl WriteAdmission {
         if let Some(tracker) = log.find_tracker(self.database) {
             Box::pin(tracker.wait_for_tokens()).await;
         }
-        if self.is_loading.get() {
-            log.wait_for_replica_pages().await?;
-        }
         wait_for_window(log).await
+    }
+
+    /// Delays a commit that may be large, while page replicas lag and the database is loading.
+    pub async fn wait_for_page_replicas(&self, log: &GroupLog) {
+        while self.bulk_throttle.is_exceeded(|| find_bulk_rate_limit(log)) {
+            tokio::time::sleep(TICK_INTERVAL).await;
+        }
     }
 
     /// Charges `payload` to every limit, unless it does not fit on the replicas' disks.
@@ -89,14 +94,25 @@ impl WriteAdmission {
     pub fn admit_freeing_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
         let size_mib = get_required_mib(log, payload.len());
         check_disk_space(log, |writer| writer.has_reserve_space(size_mib))?;
-        let full_disk_bytes = match log.use_writer(|writer| writer.has_disk_space(0))? {
-            true => 0,
-            false => log.full_disk_bytes.get() + payload.len(),
-        };
-        if full_disk_bytes > MAX_FULL_DISK_BYTES {
-            return Err(record_refusal(log));
-        }
-        log.full_disk_bytes.set(full_disk_bytes);
+        check_disk_space(log, |writer| {
+            log.reserve_budget.try_charge_freeing(payload.len(), writer)
+        })?;
+        self.charge_commit(log, payload);
+        Ok(())
+    }
+
+    /// Like [`Self::admit_commit`], for a header that passes sessions to the next owner. Like the
+    /// record of a takeover, it may use the replicas' emergency space.
+    pub fn admit_migration_marker(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
+        check_disk_space(log, |writer| {
+            log.reserve_budget.try_charge_marker(payload.len(), writer)
+        })?;
+        self.charge_commit(log, payload);
+        Ok(())
+    }
+
+    /// The database serves nothing until its marker is removed, so no disk may refuse that.
+    pub fn admit_marker_removal(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
         self.charge_commit(log, payload);
         Ok(())
     }
@@ -110,7 +126,9 @@ impl WriteAdmission {
         }
         self.space_throttle.record_append(payload.len(), || find_rate_limit(log));
         self.outage_throttle.record_append(payload.len(), || find_outage_rate_limit(log));
-        self.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
+        if payload.len() >= MIN_BULK_COMMIT_BYTES {
+            self.bulk_throttle.record_pending_append(payload.len(), || find_bulk_rate_limit(log));
+        }
     }
 }
 
@@ -161,6 +179,15 @@ fn check_disk_space(
 
 fn find_rate_limit(log: &GroupLog) -> Option<RateLimit> {
     log.client.borrow_owner().find_write_rate_limit(log.get_group()).map(RateLimit::without_burst)
+}
+
+/// Returns `None` if no page replica lags, or if the epoch has ended.
+fn find_bulk_rate_limit(log: &GroupLog) -> Option<RateLimit> {
+    let find_limit = |writer: &mut Writer| match writer.has_single_lagging_replica() {
+        true => Some(SINGLE_LAG_LIMIT),
+        false => writer.has_lagging_pages().then(|| RateLimit::without_burst(0)),
+    };
+    log.use_writer(find_limit).ok().flatten()
 }
 
 fn find_outage_rate_limit(log: &GroupLog) -> Option<RateLimit> {
@@ -235,6 +262,10 @@ mod tests {
     }
 
     fn commit_records(writer: &mut Writer, is_disk_full: bool) {
+        commit_with_checkpoint(writer, is_disk_full, Lsn::ZERO);
+    }
+
+    fn commit_with_checkpoint(writer: &mut Writer, is_disk_full: bool, checkpoint_lsn: Lsn) {
         let (mut outbox, last_lsn) = (Outbox::default(), writer.get_next_lsn().previous());
         while writer.get_commit_lsn() < last_lsn {
             writer.flush(&mut outbox);
@@ -245,7 +276,7 @@ mod tests {
                 durable_lsn: Some(last_lsn),
                 has_current_pages: true,
                 page_lag: Default::default(),
-                checkpoint_lsn: Lsn::ZERO,
+                checkpoint_lsn,
                 is_disk_full,
                 max_commit_mib: MAX_COMMIT_MIB,
                 max_freeing_commit_mib: if is_disk_full { 0 } else { MAX_COMMIT_MIB },
@@ -266,6 +297,32 @@ mod tests {
             let clock = ClockReport { unix_time: period * interval, trust: ClockTrust::Confirmed };
             writer.append_due_time_marker(clock, interval);
             assert_eq!(writer.get_next_lsn() == next_lsn, is_disk_full, "period={period}");
+        }
+    }
+
+    #[test]
+    fn truncation_refills_the_budget_for_freeing_commits() {
+        let (mut writer, budget) = (start_writer(GroupId(1)), ReserveBudget::default());
+        for has_checkpoint in [true, true, false] {
+            let checkpoint_lsn = writer.append(vec![0].into());
+            commit_records(&mut writer, true);
+            if has_checkpoint {
+                writer.append(vec![0].into());
+                commit_with_checkpoint(&mut writer, true, checkpoint_lsn);
+            }
+            let commits = (0..100).filter(|_| budget.try_charge_freeing(1 << 20, &writer));
+            assert_eq!(commits.count(), if has_checkpoint { 8 } else { 0 });
+        }
+    }
+
+    #[test]
+    fn disks_without_reserve_accept_a_bounded_size_of_migration_markers() {
+        let (mut writer, budget) = (start_writer(GroupId(1)), ReserveBudget::default());
+        for (is_disk_full, expected_count) in [(false, 1000), (true, 64), (false, 1000)] {
+            writer.append(vec![0].into());
+            commit_records(&mut writer, is_disk_full);
+            let markers = (0..1000).filter(|_| budget.try_charge_marker(1 << 10, &writer));
+            assert_eq!(markers.count(), expected_count);
         }
     }
 

@@ -1,4 +1,4 @@
-//! The limit on one database's write rate while its replicas are short of space.
+//! The limit on one database's write rate while its replicas are short of space, or lag.
 
 use std::cell::Cell;
 
@@ -26,6 +26,17 @@ impl SpaceThrottle {
     pub fn record_append(&self, byte_count: usize, find_limit: impl FnOnce() -> Option<RateLimit>) {
         self.pending_bytes.update(|bytes| bytes + byte_count as u64);
         self.is_exceeded(find_limit);
+    }
+
+    /// Like [`Self::record_append`], but the commit counts against a limit that starts before the next one.
+    pub fn record_pending_append(
+        &self,
+        byte_count: usize,
+        find_limit: impl FnOnce() -> Option<RateLimit>,
+    ) {
+        self.is_exceeded(find_limit);
+        self.drained_at.set(Instant::now());
+        self.pending_bytes.update(|bytes| bytes + byte_count as u64);
     }
 
     /// Drains the bucket, and returns whether the next commit has to wait. `find_limit` is not called

@@ -92,6 +92,9 @@ pub(crate) fn append_changes(
     if head.list_valid_slots().next().is_none() && changes.spilled.is_none() {
         return Ok(None);
     }
+    if changes.spilled.is_some() || has_deletion(&changes.changes) {
+        pages.raise_size_limit()?;
+    }
     outcome.needs_trim = feed.remove_ended_slots(&mut head) || !changes.advances.is_empty();
     for advance in &changes.advances {
         confirm_slot(pages, root, &mut head, &advance.slot_name, advance.lsn)?;
@@ -115,6 +118,11 @@ pub(crate) fn append_changes(
     }
     outcome.end_lsn = head.end_lsn;
     head.write(pages, root).map(|()| Some(outcome))
+}
+
+/// A database at its size limit must still be able to delete.
+fn has_deletion(changes: &[CapturedChange]) -> bool {
+    changes.iter().any(|change| !matches!(change, CapturedChange::Row { new_row: Some(_), .. }))
 }
 
 /// The commit itself does not count, so that a consumer which keeps up may receive a larger one.
@@ -186,6 +194,19 @@ pub(crate) fn spill_changes(
         return Ok(None);
     };
     let pages = writer.get_pages_mut();
+    pages.set_size_limit_raised(has_deletion(changes));
+    let result = write_spilled_changes(pages, root, spilled, changes, catalog);
+    pages.set_size_limit_raised(false);
+    result
+}
+
+fn write_spilled_changes(
+    pages: &mut DraftPages,
+    root: PageId,
+    spilled: Option<SpilledChanges>,
+    changes: &[CapturedChange],
+    catalog: &Arc<Catalog>,
+) -> SqlResult<Option<SpilledChanges>> {
     let mut spilled = match spilled {
         Some(spilled) => spilled,
         None if Head::read(pages, root)?.list_valid_slots().next().is_none() => return Ok(None),

@@ -12,6 +12,7 @@ use super::cached_page::CachedPage;
 use super::sqlite_file::FIRST_PAGE_NUMBER;
 use super::store::MAX_PAGES_PER_FETCH;
 use super::{EncodedHeader, HEADER_PAGE_COUNT, Overlay, PageMap, PageStore, Snapshot, Version};
+use crate::CommitKind;
 use crate::interrupt::Interrupt;
 
 /// Dropping a table writes one page of the free list for about 1,000 pages, and some of the catalog.
@@ -143,14 +144,15 @@ impl PageStore {
         header: Option<&EncodedHeader>,
         end_lsn: Lsn,
     ) -> SqlResult<Lsn> {
-        let is_freeing = self.is_freeing(&overlay);
+        let kind =
+            if self.is_freeing(&overlay) { CommitKind::Freeing } else { CommitKind::Ordinary };
         let EncodedOverlay { mut encoder, page_count, mut pages, .. } = overlay;
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page, trailer_offset) in &mut pages {
             stamp_page(Arc::make_mut(page), self.database, *page_number, first_lsn);
             encoder.set_trailer(*trailer_offset, page);
         }
-        let lsn = self.append_with_header(encoder, header, is_freeing)?;
+        let lsn = self.append_with_header(encoder, header, kind)?;
 
         self.preserve_pages(replaced, end_lsn);
         for (page_number, page, _) in pages {
@@ -166,21 +168,25 @@ impl PageStore {
         self.append_with_header(
             CommitEncoder::new(self.database, self.head.get().page_count),
             Some(header),
-            false,
+            CommitKind::Ordinary,
         )
     }
 
-    /// Like [`commit_header`](Self::commit_header), but nearly full disks accept it.
-    pub fn commit_header_on_full_disk(&self, header: &EncodedHeader) -> SqlResult<Lsn> {
+    /// Like [`commit_header`](Self::commit_header), for a `kind` that full disks accept.
+    pub fn commit_header_on_full_disk(
+        &self,
+        header: &EncodedHeader,
+        kind: CommitKind,
+    ) -> SqlResult<Lsn> {
         let encoder = CommitEncoder::new(self.database, self.head.get().page_count);
-        self.append_with_header(encoder, Some(header), true)
+        self.append_with_header(encoder, Some(header), kind)
     }
 
     fn append_with_header(
         &self,
         mut encoder: CommitEncoder,
         header: Option<&EncodedHeader>,
-        is_freeing: bool,
+        kind: CommitKind,
     ) -> SqlResult<Lsn> {
         let min_page_count = if self.has_header.get() { 0 } else { HEADER_PAGE_COUNT };
         let empty_header = EncodedHeader { bytes: Vec::new(), extensions: Vec::new() };
@@ -192,10 +198,7 @@ impl PageStore {
             stamp_page(page, self.database, *page_number, first_lsn);
             encoder.add_page(*page_number, None, page);
         }
-        let lsn = match is_freeing {
-            true => self.log.append_freeing_commit(encoder.finish())?,
-            false => self.log.append(encoder.finish())?,
-        };
+        let lsn = self.log.append_with_kind(encoder.finish(), kind)?;
         self.has_header.set(true);
         Ok(lsn)
     }

@@ -9,6 +9,7 @@ use celldb_sql_types::SqlResult;
 
 use super::buffer::create_page;
 use super::commit::EncodedOverlay;
+use super::reservation::{MAX_EXEMPT_BYTES, compute_raised_size_limit};
 use super::{
     EncodedHeader, FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, Overlay, PageMap, PageView,
     create_size_limit_error, get_page_number,
@@ -21,6 +22,10 @@ pub(crate) struct CommitPages {
     head: PageView,
     pub(super) overlay: Overlay,
     max_database_bytes: u64,
+    /// The size up to which the file may grow.
+    max_file_bytes: u64,
+    /// The bytes in use before the rows were written, if the file is larger than the limit.
+    initial_used_bytes: Option<u64>,
 }
 
 /// A commit that can be appended without yielding.
@@ -38,7 +43,37 @@ impl CommitPages {
         if overlay.page_count == FIRST_PAGE_NUMBER {
             overlay.write_page(FIRST_PAGE_NUMBER, Arc::new(create_first_page()));
         }
-        Self { head, overlay, max_database_bytes }
+        let max_file_bytes = max_database_bytes;
+        Self { head, overlay, max_database_bytes, max_file_bytes, initial_used_bytes: None }
+    }
+
+    /// The free pages of a file that has outgrown the limit must not take rows beyond the limit.
+    pub fn start_size_check(&mut self) -> SqlResult<()> {
+        let file_bytes = u64::from(self.get_page_count()) * PAGE_SIZE as u64;
+        let is_oversized = file_bytes > self.max_database_bytes + MAX_EXEMPT_BYTES;
+        self.initial_used_bytes = is_oversized.then(|| self.count_used_bytes()).transpose()?;
+        Ok(())
+    }
+
+    /// Fails if the writes since [`Self::start_size_check`] have used pages beyond the limit.
+    pub fn finish_size_check(&mut self) -> SqlResult<()> {
+        match self.initial_used_bytes.take() {
+            Some(bytes) if self.count_used_bytes()? > bytes.max(self.max_database_bytes) => {
+                Err(create_size_limit_error(self.max_database_bytes))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Lets the remaining writes exceed the size limit, because they record a deletion in the feed.
+    pub fn raise_size_limit(&mut self) -> SqlResult<()> {
+        self.max_file_bytes = compute_raised_size_limit(self.max_database_bytes);
+        self.finish_size_check()
+    }
+
+    fn count_used_bytes(&self) -> SqlResult<u64> {
+        let first_page = self.read_page(celldb_btree::FIRST_PAGE)?;
+        Ok(super::sqlite_file::AllocationState::decode(&first_page).count_used_bytes())
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -147,7 +182,7 @@ impl PageSink for CommitPages {
 
     fn reset_page(&mut self, page_id: PageId) -> SqlResult<&mut Page> {
         let offset = u64::from(page_id - 1) * PAGE_SIZE as u64;
-        if page_id > self.get_page_count() && offset >= self.max_database_bytes {
+        if page_id > self.get_page_count() && offset >= self.max_file_bytes {
             return Err(create_size_limit_error(self.max_database_bytes));
         }
         let page = create_page(|page| page.fill(0));

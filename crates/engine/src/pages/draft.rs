@@ -119,6 +119,11 @@ impl DraftPages {
         (Rc::strong_count(&self.page_counter) - 1) * PAGE_SIZE
     }
 
+    /// While `is_raised`, new pages may exceed the size limit, because they record a deletion in the feed.
+    pub fn set_size_limit_raised(&mut self, is_raised: bool) {
+        self.reservation.is_size_limit_raised = is_raised;
+    }
+
     pub fn stage_pages(&mut self, scope: StagingScope) -> SqlResult<()> {
         let Self { base, version, published_versions, reservation, stager, .. } = self;
         stager.stage_pages(scope, version, published_versions, reservation, base)

@@ -26,7 +26,7 @@ use super::sqlite_file::{
 use super::{PageStore, Snapshot, Version};
 use crate::interrupt::Interrupt;
 use crate::scheduler::Tenant;
-use crate::{LogError, run_coroutine};
+use crate::{CommitKind, LogError, run_coroutine};
 
 /// Fewer freed pages (4 MiB) are left to be used again.
 pub(super) const MIN_FREED_PAGE_COUNT: u32 = 1024;
@@ -210,7 +210,7 @@ impl PageStore {
             stamp_page(&mut page, self.database, page_number, self.log.get_next_lsn());
             encoder.add_page(page_number, None, &page);
         }
-        let lsn = self.log.append_freeing_commit(encoder.finish())?;
+        let lsn = self.log.append_with_kind(encoder.finish(), CommitKind::Freeing)?;
         self.discard_pages(page_numbers, lsn);
         self.head.update(|head| Version { lsn, ..head });
         Ok(())

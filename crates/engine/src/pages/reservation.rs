@@ -27,10 +27,14 @@ use crate::interrupt::Interrupt;
 
 /// The search for free pages that satisfy RESERVE-2 passes at most this many trunks.
 const MAX_SKIPPED_TRUNK_COUNT: usize = 16;
+/// The first pages of reservations can take a file this far past the size limit.
+pub(super) const MAX_EXEMPT_BYTES: u64 = 16 * PAGE_SIZE as u64;
 
 pub(super) struct Reservation {
     store: Rc<PageStore>,
     max_database_bytes: u64,
+    /// Whether the pages are for feed entries that record a deletion.
+    pub is_size_limit_raised: bool,
     /// The leaves of the reserved list, which are the pages that the transaction may write.
     pages: FixedBitSet,
     /// Those of `pages` that [`take_pages`](Self::take_pages) has not returned.
@@ -55,6 +59,7 @@ impl Reservation {
         Ok(Self {
             store: store.clone(),
             max_database_bytes,
+            is_size_limit_raised: false,
             pages: FixedBitSet::new(),
             spare_pages: VecDeque::new(),
             trunks: Vec::new(),
@@ -99,12 +104,18 @@ impl Reservation {
         interrupt: &Interrupt,
     ) -> SqlResult<()> {
         let mut change = ListChange::begin(&self.store, interrupt)?;
+        let used_bytes = change.state.count_used_bytes();
         let reused_pages = change.take_free_pages(page_count, snapshot)?;
         let new_pages = change.extend_file(page_count.saturating_sub(reused_pages.len()));
         // The first pages are exempt, so that a database at its limit can still drop a table.
         let get_offset = |page: &PageNumber| u64::from(page - FIRST_PAGE_NUMBER) * PAGE_SIZE as u64;
+        let max_bytes = match self.is_size_limit_raised {
+            true => compute_raised_size_limit(self.max_database_bytes),
+            false => self.max_database_bytes,
+        };
         if !self.trunks.is_empty()
-            && new_pages.last().map(get_offset) >= Some(self.max_database_bytes)
+            && (new_pages.last().map(get_offset) >= Some(max_bytes)
+                || used_bytes > max_bytes + MAX_EXEMPT_BYTES)
         {
             return Err(create_size_limit_error(self.max_database_bytes));
         }
@@ -135,6 +146,12 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         self.store.may_have_abandoned_pages.set(true);
     }
+}
+
+/// Returns the limit for the feed entries of a deletion. They can be larger than the deleted rows,
+/// whose pages a transaction may not be able to reuse.
+pub(super) fn compute_raised_size_limit(max_database_bytes: u64) -> u64 {
+    max_database_bytes.saturating_mul(3)
 }
 
 pub(crate) fn create_size_limit_error(max_database_bytes: u64) -> SqlError {

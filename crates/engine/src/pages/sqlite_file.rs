@@ -65,6 +65,12 @@ impl AllocationState {
         }
     }
 
+    /// Returns the size of the pages that are not free. Reserved pages count as used.
+    pub fn count_used_bytes(self) -> u64 {
+        let page_count = self.end_page_number - FIRST_PAGE_NUMBER;
+        u64::from(page_count.saturating_sub(self.free.page_count)) * PAGE_SIZE as u64
+    }
+
     /// Returns a copy of `first_page` with this state.
     pub fn encode(self, first_page: &Page) -> Arc<Page> {
         let mut page = *first_page;

@@ -84,6 +84,7 @@ impl Stager {
             self.select_pages(scope, draft, &views, reservation).chunks(self.batch_page_count)
         {
             interrupt.check()?;
+            interrupt.wait(snapshot.store.log.wait_for_page_replicas())?;
             interrupt.wait(snapshot.store.log.wait_for_capacity())??;
             let mut overlay = Overlay::default();
             for &page_number in batch {

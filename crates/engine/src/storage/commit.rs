@@ -24,6 +24,9 @@ use crate::{LogError, MAX_RECEIPT_RESULT_SIZE, Receipt, receipts};
 const ROWS_PER_INTERRUPT_CHECK: usize = 128;
 /// A commit of this many rows searches for missing pages even if no write has announced one.
 const MIN_PREFETCHED_ROW_COUNT: usize = 16;
+/// A commit with fewer changes and bytes than these never waits for a lagging page replica.
+const MIN_BULK_CHANGE_COUNT: usize = 32;
+const MIN_BULK_ROW_BYTES: usize = 16 << 10;
 
 pub(crate) struct StorageCommitter<'a> {
     storage: &'a DatabaseStorage,
@@ -32,6 +35,7 @@ pub(crate) struct StorageCommitter<'a> {
     confirm: &'a dyn Fn() -> SqlResult<()>,
     attempt_count: u32,
     has_prefetched_rows: bool,
+    has_awaited_page_replicas: bool,
     /// An error does not apply to a commit that frees pages.
     capacity: Result<(), LogError>,
     /// Whether the commit counts as one that frees pages, because it lets a later one do so.
@@ -52,6 +56,7 @@ impl<'a> StorageCommitter<'a> {
             confirm,
             attempt_count: 0,
             has_prefetched_rows: false,
+            has_awaited_page_replicas: false,
             capacity: Ok(()),
             releases_space: false,
             ends_transaction: true,
@@ -155,6 +160,7 @@ impl<'a> StorageCommitter<'a> {
             new_catalog = Some(schema.catalog.clone());
         }
         let tree_count = writer.get_directory().roots.count_trees();
+        writer.get_pages_mut().start_size_check()?;
         write_rows(&mut writer)?;
         if writer.get_directory().roots.count_trees() != tree_count {
             new_catalog.get_or_insert_with(|| schema.catalog.clone());
@@ -164,6 +170,7 @@ impl<'a> StorageCommitter<'a> {
             crate::feed::append_changes(&mut writer, &changes.borrow(), &database.feed, catalog)
         };
         let feed_outcome = self.feed_changes.as_ref().map_or(Ok(None), append_changes)?;
+        writer.get_pages_mut().finish_size_check()?;
         self.write_receipt(&mut writer)?;
         let new_schema = new_catalog.map(|catalog| self.finish_schema(&mut writer, catalog));
         let new_schema = new_schema.transpose()?;
@@ -260,6 +267,17 @@ impl Committer for StorageCommitter<'_> {
             draft.writer.get_pages_mut().stage_pages(StagingScope::All)?;
         }
         let row_count: usize = changes.iter().map(|changes| changes.rows.len()).sum();
+        // A transaction may have changed one row many times.
+        let change_count = self.feed_changes.as_ref().map_or(0, |list| list.borrow().changes.len());
+        // The wait must precede `stop_other_commits`, or it would delay the small commits too.
+        if !std::mem::replace(&mut self.has_awaited_page_replicas, true)
+            && self.attempt_count <= database.engine.options.escalation.attempt_count
+            && (draft.is_some()
+                || row_count.max(change_count) >= MIN_BULK_CHANGE_COUNT
+                || count_new_row_bytes(changes) >= MIN_BULK_ROW_BYTES)
+        {
+            reader.interrupt.wait(database.log.wait_for_page_replicas())?;
+        }
         // The first writes have announced their missing pages. A second attempt does not rely on that.
         let may_miss_rows = reader.has_announced_pages.get()
             || row_count >= MIN_PREFETCHED_ROW_COUNT
@@ -269,8 +287,6 @@ impl Committer for StorageCommitter<'_> {
             self.has_prefetched_rows = may_miss_rows;
             self.prefetch_changes(if may_miss_rows { changes } else { &[] }, context)?;
         }
-        // A transaction may have changed one row many times.
-        let change_count = self.feed_changes.as_ref().map_or(0, |list| list.borrow().changes.len());
         if draft.is_some() || row_count.max(change_count) >= ROWS_PER_INTERRUPT_CHECK {
             self.stop_other_commits()?;
         }
@@ -304,6 +320,11 @@ impl Committer for StorageCommitter<'_> {
         };
         self.try_append(draft, write_rows, is_valid)
     }
+}
+
+fn count_new_row_bytes(changes: &[TableChanges]) -> usize {
+    let rows = changes.iter().flat_map(|changes| &changes.rows).flat_map(|change| &change.new_row);
+    rows.flat_map(|row| row.iter()).map(Value::get_size).sum()
 }
 
 impl Drop for StorageCommitter<'_> {

@@ -50,6 +50,25 @@ fn full_disk_refuses_writes_but_not_reads() {
 }
 
 #[test]
+fn only_large_commits_wait_for_page_replicas() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE documents (content text)");
+        let count_waits = |sql| {
+            fixture.log.page_wait_count.set(0);
+            fixture.connect().run_all(sql);
+            fixture.log.page_wait_count.get()
+        };
+        let statements = [
+            "INSERT INTO documents VALUES (repeat('x', 40000))",
+            "UPDATE accounts SET balance = balance + 1",
+            "INSERT INTO documents SELECT 'x' FROM generate_series(1, 100)",
+            "INSERT INTO documents VALUES (repeat('x', 2000))",
+        ];
+        assert_eq!(statements.map(count_waits), [1, 0, 1, 0]);
+    });
+}
+
+#[test]
 fn full_disk_lets_a_slot_advance_and_be_dropped() {
     run_test(|fixture| {
         let create = |name| {

@@ -19,6 +19,7 @@ mod environment;
 mod log_reads;
 mod map_service;
 mod page_feed;
+mod page_speed;
 mod peer_health;
 mod problems;
 mod replica_host;
@@ -47,6 +48,7 @@ use self::log_reads::ReadRequest;
 pub use self::log_reads::{LogRead, LogReadResult};
 use self::map_service::{MapService, load_map_placement, store_map_placement};
 use self::page_feed::{GroupFeed, PageFeed};
+use self::page_speed::PageSpeed;
 use self::peer_health::PeerHealth;
 pub use self::replica_host::FlushProof;
 use self::replica_host::ReplicaHost;
@@ -88,6 +90,7 @@ pub struct LogServer {
     peers: PeerHealth,
     is_heartbeat_due: bool,
     are_pages_stalled: bool,
+    page_speed: PageSpeed,
     /// Whether the cell map has had a rollback since a replica has found its fork.
     is_fork_reported: bool,
 }
@@ -113,6 +116,7 @@ impl LogServer {
             environment,
             is_heartbeat_due: true,
             are_pages_stalled: false,
+            page_speed: PageSpeed::Normal,
             is_fork_reported: false,
         };
         server.set_map_placement(&map_placement);
@@ -160,10 +164,15 @@ impl LogServer {
                 self.map_service.map_owner.handle_pages(lsn, &pages)?
             }
             PageEvent::Send { to, message } => {
-                // LOG-7: only a recovery shows that the pages are no fork.
                 let hosted =
                     decode(&message).ok().and_then(|group| self.replicas.get_replica(group));
-                if hosted.is_some_and(|hosted| !hosted.is_recovering()) {
+                // LOG-7: only a recovery shows that the pages are no fork. A former member has none, so
+                // it answers only while the members could not spare a copy.
+                let is_needed =
+                    |group| self.map_service.get_health().count_current_copies(group) < 2;
+                if hosted.is_some_and(|hosted| {
+                    !hosted.is_recovering() && (!hosted.is_retired() || is_needed(hosted.group))
+                }) {
                     outbox.send_transfer(to, TransferMessage::PageService(message));
                 }
             }
@@ -209,9 +218,13 @@ impl LogServer {
         );
         replicas.tick(peers, pages, environment);
 
+        if replicas.disk.clock.is_provisional && map_service.admits_clients() {
+            replicas.disk.clock.is_provisional = false;
+        }
         replicas.disk.tick(now);
         pages.tick(replicas, now);
-        pages.update_debts(replicas, !self.are_pages_stalled && !environment.space.is_disk_full());
+        let is_disk_timely = !self.are_pages_stalled && self.page_speed == PageSpeed::Normal;
+        pages.update_debts(replicas, is_disk_timely && !environment.space.is_disk_full());
         self.catch_up.tick(replicas, pages, map_service.get_health(), environment);
         if let Some(map) = &map {
             peers.send_due_probes(map, environment);
@@ -223,6 +236,11 @@ impl LogServer {
             self.remove_forks();
             self.environment.included_nodes.take_if(|_| self.replicas.has_recovered());
             self.is_heartbeat_due = true;
+        }
+        if now.is_multiple_of(TICKS_PER_SECOND) {
+            let log_limit_bytes = self.environment.options.log_limit_bytes;
+            self.pages.sample_checkpoints(&self.replicas, log_limit_bytes, now);
+            self.page_speed = self.assess_page_speed();
         }
         if now == PAGE_LOAD_TICKS && map.is_none() {
             self.load_pages();

@@ -5,11 +5,12 @@ use celldb_protocol::map::Role;
 
 use super::LogServer;
 use super::page_feed::GroupFeed;
+use super::page_speed::PageSpeed;
 use crate::quorum::has_write_quorum;
 
 impl LogServer {
     /// Returns each kind of problem, with a description if the node has it at the moment.
-    pub fn list_problems(&self) -> [(&'static str, Option<String>); 8] {
+    pub fn list_problems(&self) -> [(&'static str, Option<String>); 9] {
         let (map_owner, witness) = (&self.map_service.map_owner, &self.peers.witness);
         let (owner, node) = (&map_owner.owner, self.environment.options.node);
         let is_isolated = !has_write_quorum(&map_owner.get_placement().members, |peer| {
@@ -55,6 +56,11 @@ impl LogServer {
             (
                 "pages_stalled",
                 self.are_pages_stalled.then(|| "its page disk is stalled".to_owned()),
+            ),
+            (
+                "pages_slow",
+                (self.page_speed != PageSpeed::Normal && !self.are_pages_stalled)
+                    .then(|| "its page disk is too slow for its groups' logs".to_owned()),
             ),
             (
                 "no_majority",

@@ -9,6 +9,7 @@ use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
 use super::LogServer;
 use super::catch_up::list_missing_records;
 use super::page_feed::GroupFeed;
+use super::page_speed::PageSpeed;
 use super::replica_host::HostedReplica;
 use crate::{ReplicaLog, ReplicaMetadata};
 
@@ -36,6 +37,7 @@ impl LogServer {
         let is_disk_stalled = self.replicas.disk.is_stalled(self.environment.now);
         let voters =
             self.replicas.list_replicas().filter(|hosted| hosted.is_voting() && !is_disk_stalled);
+        let has_slow_pages = self.are_pages_stalled || self.page_speed == PageSpeed::Slow;
         let log_heartbeat = Heartbeat::Log(LogHeartbeat {
             map_version: self.map_service.get_version(),
             map_placement: map_owner.get_placement().clone(),
@@ -48,11 +50,8 @@ impl LogServer {
                 && !self.peers.crash_loop.is_looping(),
             is_congested: self.replicas.disk.flush_latency.is_elevated()
                 || self.pages.fetch_latency.is_elevated(),
-            cannot_write_pages: self.are_pages_stalled
-                || self
-                    .pages
-                    .list_feeds()
-                    .any(|feed| feed.is_out_of_space() || feed.get_deferred_bytes() > 0),
+            cannot_write_pages: has_slow_pages || self.lacks_page_space(),
+            has_slow_pages,
             log_space: self.environment.space.get_log_space(),
             healthy_owners: witness.list_healthy_owners(),
             impeded_owners: witness.list_impeded_owners(self.environment.options.node),
@@ -86,6 +85,8 @@ impl LogServer {
     fn build_replica_report(&self, hosted: &HostedReplica) -> ReplicaReport {
         let ReplicaMetadata { promised, history, truncate_lsn, .. } = hosted.replica.get_metadata();
         let feed = self.pages.get_feed(hosted.group);
+        let has_current_pages =
+            feed.is_some_and(|feed| feed.is_current(hosted.replica.get_commit_lsn()));
         ReplicaReport {
             group: hosted.group,
             promised: *promised,
@@ -94,8 +95,9 @@ impl LogServer {
             truncated_generation: history
                 .get_epoch_at(*truncate_lsn)
                 .map_or(0, |epoch| epoch.generation),
-            has_current_pages: feed
-                .is_some_and(|feed| feed.is_current(hosted.replica.get_commit_lsn())),
+            has_current_pages,
+            has_timely_checkpoints: has_current_pages
+                && feed.is_some_and(|feed| feed.has_timely_checkpoints(self.environment.now)),
             usage: feed.map(GroupFeed::get_usage).unwrap_or_default(),
             stored_page_bytes: feed.map_or(0, |feed| feed.get_progress().stored_bytes),
         }

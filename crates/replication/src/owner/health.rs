@@ -224,10 +224,12 @@ impl HealthView {
     }
 
     /// Returns the capacity of the logs, if an outage needs their remaining space. It does not
-    /// if enough page replicas are heard to truncate the log, at least after their copies.
+    /// if enough page replicas are heard, and fast enough, to truncate the log, at least after their copies.
     pub fn find_scarce_capacity(&self, placement: &GroupPlacement) -> Option<u64> {
-        let page_replicas = (placement.members.iter())
-            .filter(|member| member.keeps_pages && self.get_heartbeat(member.node).is_some());
+        let page_replicas =
+            (placement.members.iter()).filter(|member| member.keeps_pages).filter(|member| {
+                self.get_heartbeat(member.node).is_some_and(|heartbeat| !heartbeat.has_slow_pages)
+            });
         let zones = BTreeSet::from_iter(page_replicas.clone().map(|member| member.zone));
         let can_truncate = zones.len() == ZONE_COUNT
             || page_replicas.count() >= get_write_quorum(placement.members.len());

@@ -31,6 +31,7 @@ fn report_vacancy(owner: &mut Owner) -> Option<u32> {
         has_current_pages: true,
         usage: Default::default(),
         stored_page_bytes: 0,
+        has_timely_checkpoints: true,
     };
     for node in (0..6).map(NodeId) {
         let heartbeat =

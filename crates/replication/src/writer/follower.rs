@@ -95,6 +95,12 @@ impl Writer {
         self.count_page_replicas(&[PageLag::High, PageLag::Critical]) > 0
     }
 
+    /// Returns whether exactly one page replica lags, and another does not.
+    pub fn has_single_lagging_replica(&self) -> bool {
+        self.count_page_replicas(&[PageLag::High, PageLag::Critical]) == 1
+            && self.count_page_replicas(&[PageLag::Low]) > 0
+    }
+
     /// Returns whether every commit should wait, because the next owner could be left with only
     /// replicas whose lag is critical. One slow disk beside another page replica delays no small commit.
     pub(super) fn has_critical_page_lag(&self) -> bool {

@@ -160,6 +160,10 @@ impl Writer {
         self.tail.get_commit_lsn()
     }
 
+    pub fn get_truncate_lsn(&self) -> Lsn {
+        self.truncate_lsn
+    }
+
     pub fn get_next_lsn(&self) -> Lsn {
         self.tail.get_last_lsn().next()
     }

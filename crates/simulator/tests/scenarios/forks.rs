@@ -100,3 +100,16 @@ fn replica_finds_fork_that_precedes_truncation_point_by_several_epochs() -> Test
     assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Incomplete));
     Ok(())
 }
+
+#[test]
+fn former_member_with_a_fork_sends_no_pages_while_the_members_have_them() -> TestResult {
+    let (mut cell, fork_stop) = start_forked_cell()?;
+    // Without a further checkpoint in zone 2, the former member keeps its pages.
+    cell.slow_down_pages(NodeId(8), 1000 * SECOND);
+    change_members(&mut cell, [0, 1, 3, 4, 8, 7])?;
+    cell.end_fault(&fork_stop);
+    cell.run_for(3 * SECOND)?;
+    assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Retired));
+    assert_eq!(count_listing_replies(&mut cell, FORKED_NODE)?, 0);
+    Ok(())
+}

@@ -1,7 +1,7 @@
 //! Writes that are faster than the replicas apply them to their pages.
 
 use celldb_protocol::NodeId;
-use celldb_simulator::{Access, Cell, Crash, SECOND, Violation};
+use celldb_simulator::{Access, Cell, CellOptions, Crash, SECOND, Violation};
 
 use crate::harness::*;
 
@@ -60,5 +60,55 @@ fn replicas_whose_page_services_hang_delay_no_write() -> TestResult {
     list_nodes(&[3, 6]).into_iter().for_each(|node| cell.report_stalled_pages(node));
     assert!(load_database(&mut cell, 20)? < PAGE_PERIOD / 2);
     assert!(cell.get_writer(OWNER, GROUP).is_some_and(|writer| !writer.has_lagging_pages()));
+    Ok(())
+}
+
+/// Returns a cell in which `slow_nodes` apply no record, and failed nodes are replaced after 1 s.
+fn start_cell_with_stuck_pages(slow_nodes: &[u32]) -> Result<Cell, Violation> {
+    let options = CellOptions { replace_delay_ticks: 100, ..CellOptions::default() };
+    let mut cell = start_cell_with_options(options)?;
+    list_nodes(slow_nodes).into_iter().for_each(|node| cell.slow_down_pages(node, 1000 * SECOND));
+    Ok(cell)
+}
+
+fn write_for_seconds(cell: &mut Cell, seconds: u64) -> TestResult {
+    (0..seconds / 2).try_for_each(|_| write_page(cell).and_then(|_| cell.run_for(2 * SECOND)))
+}
+
+fn list_page_replicas(cell: &Cell) -> Vec<u32> {
+    let members = cell.get_placement(GROUP).members.iter();
+    members.filter(|member| member.keeps_pages).map(|member| member.node.0).collect()
+}
+
+#[test]
+fn replica_that_alone_blocks_the_truncation_is_replaced() -> TestResult {
+    let mut cell = start_cell_with_stuck_pages(&[6])?;
+    write_for_seconds(&mut cell, 70)?;
+    assert_eq!(list_page_replicas(&cell), [0, 3, 8]);
+    let lsn = cell.get_replica_status(NodeId(0), GROUP).expect("node 0 runs").commit_lsn;
+    cell.wait_until("the log is truncated", |cell| get_truncate_lsn(cell, 0) >= lsn)
+}
+
+#[test]
+fn slow_replica_stays_if_another_zone_is_slow_or_down() -> TestResult {
+    for (slow_nodes, stopped_nodes) in [(&[3, 6][..], &[][..]), (&[6], &[3, 4, 5])] {
+        let mut cell = start_cell_with_stuck_pages(slow_nodes)?;
+        stop_nodes(&mut cell, stopped_nodes, Crash::PowerLoss);
+        write_for_seconds(&mut cell, 70)?;
+        assert_eq!(cell.get_placement(GROUP).generation, 0, "slow_nodes={slow_nodes:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn zone_whose_disks_are_all_slow_tries_each_of_them_once() -> TestResult {
+    let mut cell = start_cell_with_stuck_pages(&[6, 7, 8])?;
+    let mut zone_replicas = vec![6];
+    for _ in 0..15 {
+        write_for_seconds(&mut cell, 20)?;
+        zone_replicas.push(list_page_replicas(&cell)[2]);
+    }
+    zone_replicas.dedup();
+    assert_eq!(zone_replicas, [6, 8, 7]);
     Ok(())
 }

@@ -61,7 +61,7 @@ impl Announcements {
         if announcement.generation != generation {
             *announcement = new;
         }
-        let epoch = find_timely_epoch(group, placement, health);
+        let epoch = find_serving_epoch(group, placement, health);
         if epoch.is_some() && std::mem::replace(&mut announcement.epoch, epoch) != epoch {
             announcement.ready_at = None;
         }
@@ -99,7 +99,7 @@ impl Announcements {
         for (&group, placement) in &map.groups {
             let generation = placement.generation;
             if self.claim_times.get(&group).is_none_or(|(observed, _)| *observed != generation)
-                || find_timely_epoch(group, placement, health).is_some()
+                || find_serving_epoch(group, placement, health).is_some()
             {
                 self.claim_times.insert(group, (generation, now));
             }
@@ -144,16 +144,15 @@ impl Announcements {
     }
 }
 
-/// Returns the epoch of the owner of `group`, if it has one that commits in time. A slow owner does not
-/// reply to announcements.
-fn find_timely_epoch(
+/// Returns the epoch of the owner of `group`, unless it has none or a stalled one.
+fn find_serving_epoch(
     group: GroupId,
     placement: &GroupPlacement,
     health: &HealthView,
 ) -> Option<Epoch> {
     let reports = health.list_reports(group, placement);
-    let timely_reports = reports.filter(|report| report.owner_progress == Some(Progress::Timely));
-    let epoch = timely_reports.map(|report| report.promised).max();
+    let serving_reports = reports.filter(|report| report.owner_progress >= Some(Progress::Slow));
+    let epoch = serving_reports.map(|report| report.promised).max();
     epoch.filter(|epoch| epoch.generation == placement.generation && placement.target.is_none())
 }
 
@@ -200,6 +199,7 @@ mod tests {
             has_current_pages: true,
             usage: Default::default(),
             stored_page_bytes: 0,
+            has_timely_checkpoints: true,
         };
         let mut health = HealthView::new(TICKS_PER_SECOND);
         let heartbeat = LogHeartbeat { replicas: vec![report], ..LogHeartbeat::default() };
@@ -262,7 +262,7 @@ mod tests {
         let reply_ticks = count_ticks(CHANGE_GRACE_PERIOD) + REPLY_TIMEOUT_TICKS;
         for (claims, expected_ticks) in [
             ([None, Some(Progress::Stalled)], CLAIM_TIMEOUT_TICKS),
-            ([Some(Progress::Slow); 2], CLAIM_TIMEOUT_TICKS),
+            ([Some(Progress::Slow); 2], reply_ticks),
             ([TIMELY, TIMELY], reply_ticks),
             ([None, TIMELY], reply_ticks),
         ] {

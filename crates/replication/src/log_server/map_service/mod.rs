@@ -108,6 +108,11 @@ impl MapService {
         }
     }
 
+    /// Returns whether gateways that have this node's map admit clients.
+    pub fn admits_clients(&self) -> bool {
+        self.is_map_verified() && self.map.as_ref().is_some_and(|map| !map.refuses_clients())
+    }
+
     fn is_map_verified(&self) -> bool {
         let start_check = &self.map_owner.start_check;
         self.map.as_ref().is_some_and(|map| start_check.is_verified(map, self.get_health()))

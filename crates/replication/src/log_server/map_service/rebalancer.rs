@@ -15,11 +15,12 @@ use crate::time::{TICKS_PER_SECOND, Tick};
 pub(super) const REBALANCE_INTERVAL_TICKS: Tick = 5 * TICKS_PER_SECOND;
 
 /// `expired_nodes` are due to be replaced. While any other log node is down or slow, or a whole zone
-/// is, nothing moves.
+/// is, nothing moves. `busy_nodes` get no replica.
 pub(super) fn plan_rebalance_change(
     map: &CellMap,
     health: &HealthView,
     expired_nodes: &BTreeSet<NodeId>,
+    mut busy_nodes: BTreeSet<NodeId>,
 ) -> Option<MapChange> {
     let groups = || map.groups.range(GroupId(1)..);
     let mut nodes = map.list_nodes(Role::Log).filter(|node| !expired_nodes.contains(node));
@@ -39,7 +40,7 @@ pub(super) fn plan_rebalance_change(
         return Some(MapChange::RecordUsage(usage));
     }
 
-    let (mut busy_nodes, mut busy_groups) = (BTreeSet::new(), BTreeSet::new());
+    let mut busy_groups = BTreeSet::new();
     for (&group, placement) in groups() {
         let page_replicas = placement.get_next_members().iter().filter(|member| member.keeps_pages);
         for member in page_replicas.clone() {

@@ -36,6 +36,9 @@ const OVERDUE_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
 const PREEMPTION_RESULT_TICKS: Tick = 3 * HEARTBEAT_TICKS;
 /// Repairs that can wait interrupt their group's owner, so they start one at a time.
 const VOLUNTARY_CHANGE_INTERVAL_TICKS: Tick = TICKS_PER_SECOND;
+/// A slow page disk recovers once it has lost its groups. It replaces no other slow one for this long,
+/// so a zone whose disks are all slow does not pass its groups around.
+const SLOW_PAGES_MEMORY_TICKS: Tick = 3600 * TICKS_PER_SECOND;
 
 #[derive(Debug, Default)]
 struct GroupTimers {
@@ -57,6 +60,8 @@ pub(super) struct RepairPlanner {
     node: NodeId,
     replace_delay: Tick,
     unhealthy_since: BTreeMap<NodeId, Tick>,
+    /// When each log node was last due for a replacement because of a slow page disk.
+    slow_page_times: BTreeMap<NodeId, Tick>,
     timers: BTreeMap<GroupId, GroupTimers>,
     /// The highest known epoch of the map group, and since when it is known.
     map_epoch: (Epoch, Tick),
@@ -76,6 +81,7 @@ impl RepairPlanner {
             node,
             replace_delay,
             unhealthy_since: BTreeMap::new(),
+            slow_page_times: BTreeMap::new(),
             timers: BTreeMap::new(),
             map_epoch: Default::default(),
             preemptions: Backoff::default(),
@@ -99,6 +105,10 @@ impl RepairPlanner {
                 self.unhealthy_since.entry(node).or_insert(now);
             }
         }
+        self.slow_page_times.retain(|_, time| now - *time < SLOW_PAGES_MEMORY_TICKS);
+        let expired_nodes = self.list_failed_nodes(self.replace_delay, now).into_iter();
+        let slow_nodes = expired_nodes.filter(|node| has_slow_pages(*node, health));
+        self.slow_page_times.extend(slow_nodes.map(|node| (node, now)));
         for report in health.list_reports(GroupId::MAP, &map.groups[&GroupId::MAP]) {
             if report.promised > self.map_epoch.0 {
                 self.map_epoch = (report.promised, now);
@@ -168,7 +178,12 @@ impl RepairPlanner {
     fn apply_rebalance_step(&mut self, editor: &mut MapEditor, health: &HealthView, now: Tick) {
         let expired_nodes = self.list_failed_nodes(self.replace_delay, now);
         let map = editor.get_uncommitted_map().clone();
-        let change = plan_rebalance_change(&map, health, &expired_nodes);
+        let change = plan_rebalance_change(
+            &map,
+            health,
+            &expired_nodes,
+            self.slow_page_times.keys().copied().collect(),
+        );
         self.rebalanced_group = match change {
             Some(MapChange::BeginRepair { group, .. }) => Some(group),
             Some(_) => self.rebalanced_group,
@@ -248,9 +263,21 @@ impl RepairPlanner {
         if members.iter().all(|member| !expired_nodes.contains(&member.node)) {
             return None;
         }
-        let avoided_nodes =
+        let mut avoided_nodes =
             &self.list_lost_nodes(group, URGENT_REPAIR_DELAY_TICKS, now) | &slow_nodes;
-        let target = connectivity.plan_target(group, map, &avoided_nodes)?;
+        // Any disk is better than a node that is down, but a slow one is no better than another.
+        let needs_fast_disk = (members.iter())
+            .filter(|member| expired_nodes.contains(&member.node))
+            .all(|member| has_slow_pages(member.node, connectivity.health));
+        let is_unsuitable =
+            |node: &NodeId| needs_fast_disk && self.slow_page_times.contains_key(node);
+        let spares = (map.list_nodes(Role::Log))
+            .filter(|node| members.iter().all(|member| member.node != *node));
+        avoided_nodes.extend(spares.filter(is_unsuitable));
+        let target = connectivity.plan_target(group, map, &avoided_nodes).filter(|target| {
+            let mut new_members = target.iter().filter(|member| !members.contains(member));
+            !new_members.any(|member| member.keeps_pages && is_unsuitable(&member.node))
+        })?;
         let is_harmless = [LinkQuality::Timely, LinkQuality::Working].into_iter().all(|quality| {
             let views = connectivity.build_views(group, quality);
             views.can_repair(members, &target)
@@ -312,6 +339,10 @@ impl GroupTimers {
         self.due_since = (self.is_demand_due || can_finish(LinkQuality::Timely))
             .then(|| self.due_since.unwrap_or(now));
     }
+}
+
+fn has_slow_pages(node: NodeId, health: &HealthView) -> bool {
+    health.get_heartbeat(node).is_some_and(|heartbeat| heartbeat.has_slow_pages)
 }
 
 fn list_data_groups(map: &CellMap) -> impl Iterator<Item = GroupId> {

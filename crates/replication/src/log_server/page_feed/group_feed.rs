@@ -5,6 +5,7 @@ use celldb_protocol::map::GroupUsage;
 use celldb_protocol::{GroupId, Lsn, PAGE_SIZE, Record, RecordKind};
 use celldb_storage::PageProgress;
 
+use super::checkpoint_lag::{CheckpointLag, PageWork};
 use super::debt::PageDebt;
 use super::rate_meter::RateMeter;
 use crate::log_server::disk_space::DiskSpace;
@@ -45,6 +46,10 @@ pub struct GroupFeed {
     copy_bytes: u64,
     /// Whether that copy has not started, because `copy_bytes` are not free.
     is_copy_deferred: bool,
+    pub(super) checkpoint_lag: CheckpointLag,
+    /// The work since the last sample of `checkpoint_lag`.
+    pub(super) recent_work: PageWork,
+    pub(super) arrived_bytes: u64,
     pub(super) page_operations: RateMeter,
     log_bytes: RateMeter,
 }
@@ -81,6 +86,14 @@ impl GroupFeed {
 
     pub fn is_out_of_space(&self) -> bool {
         self.get_progress().is_out_of_space
+    }
+
+    pub fn has_timely_checkpoints(&self, now: Tick) -> bool {
+        self.checkpoint_lag.is_timely(now)
+    }
+
+    pub fn is_checkpoint_overdue(&self) -> bool {
+        self.checkpoint_lag.is_overdue()
     }
 
     pub fn is_lagging(&self) -> bool {
@@ -122,6 +135,10 @@ impl GroupFeed {
     }
 
     pub fn handle_progress(&mut self, progress: PageProgress) {
+        if let Some((previous, current)) = self.get_progress().copy.zip(progress.copy) {
+            let page_count = current.copied_page_count.saturating_sub(previous.copied_page_count);
+            self.recent_work.copied_bytes += page_count * PAGE_SIZE as u64;
+        }
         let is_continuous = self.progress.is_some_and(|previous| {
             previous.copy.is_none() && previous.applied_lsn <= progress.applied_lsn
         });
@@ -151,8 +168,10 @@ impl GroupFeed {
 
     /// Takes note of `records` that an owner has sent.
     pub fn record_writes(&mut self, records: &[Record]) {
+        let byte_count = count_payload_bytes(records);
+        self.recent_work.arrived_bytes += byte_count as u64;
         if let Some(debt) = &mut self.debt {
-            debt.record_arrival(count_payload_bytes(records));
+            debt.record_arrival(byte_count);
         }
         for record in records.iter().filter(|record| record.kind == RecordKind::Final) {
             self.log_bytes.record_amount(record.payload.len().min(MAX_COUNTED_COMMIT_BYTES));
@@ -214,8 +233,10 @@ impl GroupFeed {
         let is_next = records.first().is_some_and(|record| Some(record.lsn) == self.get_next_lsn());
         if is_next {
             self.fed_lsn = Lsn(self.fed_lsn.0 + records.len() as u64);
+            let byte_count = count_payload_bytes(records);
+            self.recent_work.applied_bytes += byte_count as u64;
             if let Some(debt) = &mut self.debt {
-                debt.record_application(count_payload_bytes(records));
+                debt.record_application(byte_count);
             }
         }
         is_next

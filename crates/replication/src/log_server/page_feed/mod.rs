@@ -1,6 +1,7 @@
 //! The page feed: what a log node exchanges with its page service, which is committed records,
 //! fetches and the starts of copies.
 
+mod checkpoint_lag;
 mod debt;
 mod group_feed;
 mod rate_meter;
@@ -13,6 +14,7 @@ use celldb_protocol::transfer::{Fetch, TransferMessage};
 use celldb_protocol::{Epoch, GroupId, NodeId, Record};
 use celldb_storage::{FetchToken, PageCommand, PageProgress};
 
+use self::checkpoint_lag::{LagSample, PageWork};
 use self::debt::PageDebt;
 pub use self::group_feed::GroupFeed;
 use self::group_feed::count_payload_bytes;
@@ -41,6 +43,8 @@ pub struct PageFeed {
     pub has_backlog: bool,
     /// The sum of the groups' debts at the last tick.
     debt_bytes: usize,
+    /// The work of all groups up to the last sample of their checkpoints.
+    work: PageWork,
     /// To be executed in order.
     pub commands: Vec<PageCommand>,
 }
@@ -113,6 +117,24 @@ impl PageFeed {
         }
         let debts = self.list_feeds().filter_map(|feed| feed.debt.as_ref());
         self.debt_bytes = debts.map(PageDebt::get_byte_count).sum();
+    }
+
+    /// Call it once per second.
+    pub fn sample_checkpoints(&mut self, replicas: &ReplicaHost, log_limit_bytes: u64, now: Tick) {
+        for feed in self.feeds.values_mut() {
+            feed.arrived_bytes += feed.recent_work.arrived_bytes;
+            self.work.add_work(std::mem::take(&mut feed.recent_work));
+        }
+        for (group, feed) in &mut self.feeds {
+            let sample = LagSample {
+                time: now,
+                commit_lsn: replicas.get_commit_lsn(*group),
+                group_arrived_bytes: feed.arrived_bytes,
+                node_work: self.work,
+            };
+            let checkpoint_lsn = feed.get_progress().checkpoint_lsn;
+            feed.checkpoint_lag.record_sample(sample, checkpoint_lsn, log_limit_bytes);
+        }
     }
 
     pub fn classify_lag(&self, group: GroupId, limit_bytes: usize) -> PageLag {

@@ -50,6 +50,9 @@ pub struct DiskClockStore {
     pub witnessed_clocks: BTreeMap<NodeId, DiskClocks>,
     /// This node's counter according to the flush proofs of its earlier processes. It is not stored.
     pub proven_clock: DiskClock,
+    /// Whether this process has yet to see the cell admit clients. If the disk is an old snapshot, an
+    /// operator may still put the current one back, which the next proof must not outdate.
+    pub is_provisional: bool,
     remaining_report_count: u32,
     /// This node's counter as far as it is durable. Only that may be published.
     durable_clock: DiskClock,
@@ -80,6 +83,7 @@ impl DiskClockStore {
             pending_skipped_count: Some(MIN_SKIPPED_COUNT + boot.0 % SKIPPED_COUNT_RANGE),
             witnessed_clocks: BTreeMap::new(),
             proven_clock: DiskClock::default(),
+            is_provisional: true,
             remaining_report_count: 0,
             written_at: store.get_write_position(),
             has_unwritten_changes: false,
@@ -95,8 +99,12 @@ impl DiskClockStore {
         &self.durable_clock
     }
 
-    /// Returns the highest counter that this process or an earlier one has published.
+    /// Returns the highest counter that this process or an earlier one has published, unless the
+    /// state of this process is provisional.
     pub fn compute_published_clock(&self) -> DiskClock {
+        if self.is_provisional {
+            return self.proven_clock.clone();
+        }
         let mut clock = self.durable_clock.clone();
         clock.merge(&self.proven_clock);
         clock
