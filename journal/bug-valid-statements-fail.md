@@ -9,6 +9,7 @@
 | `gin_pending_list_limit`, `SET COMPRESSION default`, the privilege `RULE` | Not recognized | Accepted and ignored |
 | `ALTER COLUMN ... RESET`, a comment on a domain's constraint, `LIKE` a composite type, `'P00010203T040506'` | Not recognized | 0A000 |
 | `DROP DOMAIN ... CASCADE` of a partition key's type got 42P16 | It dropped only the column | It drops the table |
+| A role's `DROP OWNED` got 42501 if a policy named it | The role could have freed itself from a restrictive policy | The policies of other owners stay, as in PostgreSQL |
 | `DROP PROCEDURE p(IN int, IN int)` was ambiguous | Written modes were discarded | With a mode, the list has only inputs |
 | `HAVING true` without aggregates evaluated `WHERE` | The only group read its rows | It reads none |
 | A constant date after the year 294276 got 22008 beside a timestamp | The comparison casts it | 0A000. A column with such a date still gets 22008 |

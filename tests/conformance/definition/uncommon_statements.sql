@@ -28,6 +28,18 @@ SELECT 'total' FROM (VALUES (0), (5)) AS line (quantity) WHERE 10 / quantity > 1
 SELECT 'total' FROM (VALUES (2), (5)) AS line (quantity) HAVING count(*) = 2;
 SELECT 'total' FROM (VALUES (2), (5)) AS line (quantity) GROUP BY () ORDER BY count(*);
 
+-- kind: policy of a role that drops what it owns
+CREATE ROLE uncommon_intern;
+CREATE TABLE memos (id int);
+CREATE POLICY by_intern ON memos TO uncommon_intern USING (true);
+SET ROLE uncommon_intern;
+DROP OWNED BY uncommon_intern;
+RESET ROLE;
+SELECT count(*) FROM pg_policies;
+DROP OWNED BY uncommon_intern;
+SELECT count(*) FROM pg_policies;
+DROP ROLE uncommon_intern;
+
 -- kind: storage options
 CREATE TABLE invoices (id int, tags text[]);
 CREATE INDEX ON invoices USING gin (tags) WITH (gin_pending_list_limit = 512);
@@ -59,6 +71,7 @@ CREATE DOMAIN price AS numeric(5, 2);
 CREATE TABLE products (amount price);
 INSERT INTO products VALUES (1.01);
 SELECT array_append(ARRAY[amount], '1.005')::text, array_prepend('2', ARRAY[amount])::text, array_position(ARRAY[amount], '1.005'), array_cat(ARRAY[amount], '{1.005}')::text FROM products;
+SELECT (ARRAY[amount] || '{1.005}')::text, ARRAY[amount] @> '{1.005}', ARRAY[amount] = '{1.005}', '1.005' = ANY (ARRAY[amount]) FROM products;
 SELECT array_remove(array_agg(amount), '1.005')::text FROM products;
 SELECT array_append(ARRAY[amount], 1.005)::text, array_append(ARRAY[amount, 1], '1.005')::text FROM products;
 

@@ -90,6 +90,7 @@ impl Binder<'_> {
         if self.name_printed_arguments(&mut operands, &resolved)? {
             resolved = resolve(symbol, &get_types(&operands))?;
         }
+        let operands = self.apply_element_modifier(operands, &resolved)?;
         let operands = self.coerce_all(operands, &resolved.argument_types)?;
         let mut operands = self.align_padding(symbol, operands)?;
         if let (Some(comparison), [left, right]) =

@@ -270,8 +270,10 @@ impl SchemaEditor<'_> {
             if policy.role_ids.extract_if(.., |id| role_ids.contains(id)).count() == 0 {
                 continue;
             }
-            // Otherwise a role could free itself from a restrictive policy.
-            self.catalog.check_ownership(policy.table_id)?;
+            // As in PostgreSQL. Otherwise a role could free itself from a restrictive policy.
+            if self.catalog.check_ownership(policy.table_id).is_err() {
+                continue;
+            }
             match policy.role_ids.is_empty() {
                 true => self.edit_catalog().remove_object(policy.id),
                 false => self.edit_catalog().put_object(Object::Policy(policy)),
