@@ -52,9 +52,9 @@ pub use published_table::{
 };
 pub use row_counts::{RowCounter, RowCounts};
 pub use row_store::{
-    AccessPath, ColumnEquality, CommandKind, ExclusionCheck, Increment, KeyConflict, LockOutcome,
-    LockedRow, NewIndex, RowFilter, RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock,
-    WriteOutcome, create_restart_error, is_restart,
+    AccessPath, ColumnEquality, CommandKind, ConflictingRows, ExclusionCheck, Increment,
+    KeyConflict, LockOutcome, LockedRow, NewIndex, RowFilter, RowLockRequest, RowStore, ScanColumn,
+    ScanSpec, TableLock, WriteOutcome, create_restart_error, is_restart,
 };
 pub use schema::{
     ColumnSchema, IndexSchema, KeySchema, KeySource, Row, RowExpression, RowId, TableId,

@@ -267,9 +267,17 @@ pub struct ExclusionCheck<'a> {
     /// The row's leading keys, which a conflicting row has too.
     pub prefix: &'a [Value],
     /// Looks for a conflicting row with a new command of [`CommandKind::Constraint`].
-    pub search_row: &'a dyn Fn() -> SqlResult<Option<RowId>>,
+    pub search_row: &'a dyn Fn() -> SqlResult<Option<ConflictingRows>>,
     /// Whether a conflict skips the row, instead of failing the statement.
     pub is_arbiter: bool,
+}
+
+/// Two rows that violate an exclusion constraint.
+#[derive(Clone, Copy)]
+pub struct ConflictingRows {
+    pub row_id: RowId,
+    /// `None` if the tested row is not stored yet. Otherwise it may be an older row with the same key.
+    pub tested_row_id: Option<RowId>,
 }
 
 /// A tree of a table.

@@ -20,12 +20,14 @@ pub(super) struct Effects {
     /// The charge for `notices`, and their budget.
     notice_memory: Option<(WorkingMemory, NoticeBudget)>,
     pub session_changes: SessionChanges,
+    pub has_setval: bool,
     pub saved_settings: Option<Rc<dyn SavedSettings>>,
 }
 
 impl Effects {
     pub fn keep(self, session: &SessionState) {
-        let Self { notices, notice_memory, session_changes, saved_settings: _ } = self;
+        let Self { notices, notice_memory, session_changes, has_setval: _, saved_settings: _ } =
+            self;
         session.changes.borrow_mut().append(session_changes);
         let warning = notice_memory.and_then(|(_, budget)| budget.into_warning());
         for notice in
@@ -39,7 +41,8 @@ impl Effects {
     }
 
     pub fn discard(self, session: &SessionState) -> SqlResult<()> {
-        let Self { notices: _, notice_memory: _, session_changes, saved_settings } = self;
+        let Self { notices: _, notice_memory: _, session_changes, has_setval: _, saved_settings } =
+            self;
         saved_settings.inspect(|settings| settings.restore());
         session_changes.undo(session)
     }

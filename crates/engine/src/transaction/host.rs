@@ -295,7 +295,8 @@ impl SessionHost for TransactionContext {
         // A restart or a retry may repeat a call that only its own transaction has seen.
         let mut caller = None;
         if session.database.header.borrow().is_sequence_committed(sequence) {
-            self.rows.forbid_restart();
+            self.rows.avoid_restart();
+            self.effects.borrow_mut().has_setval = true;
             caller = session.context.prepare_setval()?;
         }
         let previous_position = session.database.get_sequence_position(sequence).ok();

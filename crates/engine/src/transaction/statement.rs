@@ -37,6 +37,7 @@ impl TransactionContext {
         let result = run_preemptible(&self.session.interrupt, || {
             self.rows.run_statement(&create_context(&catalog, self), || {
                 if std::mem::replace(&mut is_restart, true) {
+                    self.check_effects_reversible()?;
                     metrics::counter!("celldb_compute_discarded_runs_total").increment(1);
                     executor_state.restore_transaction_state(&state);
                     self.set_id(id);
@@ -47,6 +48,16 @@ impl TransactionContext {
             })
         });
         result.and_then(|output| self.stall_limit.check_pages_held().map(|()| output))
+    }
+
+    /// Fails if another session has seen a `setval` of the attempt that a restart is about to discard.
+    fn check_effects_reversible(&self) -> SqlResult<()> {
+        let (effects, session) = (self.effects.borrow(), &*self.session);
+        // An earlier statement's call on the same sequence has the flag of this one too.
+        let is_reversible = effects.session_changes.is_reversible(session)
+            && !(effects.has_setval
+                && session.changes.borrow().setval_flags.iter().any(|flag| flag.get()));
+        is_reversible.then_some(()).ok_or_else(|| self.rows.create_conflict_error())
     }
 
     /// Fails if the session has lost the role of `plan`, or the privilege for its `LOCK TABLE`, since

@@ -540,3 +540,32 @@ fn claim_notices_a_row_that_was_locked_after_it() {
         assert_eq!(worker.run("COMMIT"), "40001");
     });
 }
+
+#[test]
+fn deferrable_constraint_waits_for_the_open_removal_of_an_equal_key() {
+    for (constraint, violation) in
+        [("UNIQUE (number)", "23505"), ("EXCLUDE (number WITH =)", "23P01")]
+    {
+        for removal in
+            ["DELETE FROM seats WHERE id = 2", "UPDATE seats SET number = 8 WHERE id = 2"]
+        {
+            for (new_id, end) in [(1, "COMMIT"), (3, "COMMIT"), (3, "ROLLBACK")] {
+                run_test(move |fixture| {
+                    fixture.connect().run_all(&format!(
+                        "CREATE TABLE seats (id int PRIMARY KEY, number int, {constraint} DEFERRABLE);
+                         INSERT INTO seats VALUES (2, 7)"
+                    ));
+                    let [remover, inserter] = fixture.begin(BEGIN_READ_COMMITTED);
+                    remover.run_all(removal);
+                    let insert = inserter.start_blocked(match new_id {
+                        1 => "INSERT INTO seats VALUES (1, 7)",
+                        _ => "INSERT INTO seats VALUES (3, 7)",
+                    });
+                    remover.run_all(end);
+                    let expected = if end == "COMMIT" { "INSERT 0 1" } else { violation };
+                    assert_eq!(insert.finish(), expected, "{constraint}: {removal}; {end}");
+                });
+            }
+        }
+    }
+}

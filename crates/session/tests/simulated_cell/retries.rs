@@ -142,3 +142,33 @@ fn a_transaction_that_closes_its_own_cursor_runs_again() {
         });
     }
 }
+
+#[test]
+fn ddl_after_setval_restarts_unless_another_session_has_seen_the_value() {
+    const READ: &str = "SELECT last_value FROM ids";
+    for (earlier, observation, expected, next_value) in [
+        ("SELECT", "SELECT", "DO; open", 12),
+        ("SELECT", READ, "ERROR 40001; failed", 12),
+        ("SELECT setval('ids', 5)", READ, "ERROR 40001; failed", 16),
+    ] {
+        run_scenario(async |cell| {
+            let [mut client, mut other] =
+                [Client::connect(&cell, 0).await, Client::connect(&cell, 1).await];
+            other.query("CREATE SEQUENCE ids").await;
+            client.query("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1").await;
+            client.submit(Messages::new().query(&format!(
+                "{earlier}; DO $$ BEGIN PERFORM setval('ids', (SELECT last_value + 10 FROM ids));
+                    PERFORM pg_sleep(1); CREATE TEMPORARY TABLE batch (id int); END $$"
+            )));
+            sleep_millis(500).await;
+            other.query(&format!("CREATE TEMPORARY TABLE unrelated (id int); {observation}")).await;
+            let answer = client.receive().await;
+            assert!(answer.ends_with(expected), "{earlier}, {observation}: {answer}");
+            let answer = other.query("SELECT nextval('ids')").await;
+            assert!(
+                answer.contains(&format!("({next_value})")),
+                "{earlier}, {observation}: {answer}"
+            );
+        });
+    }
+}

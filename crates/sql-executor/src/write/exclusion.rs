@@ -14,8 +14,8 @@ use celldb_sql_types::{
     sql_error,
 };
 use celldb_transaction::{
-    AccessPath, Command, CommandKind, Direction, ExclusionCheck, IndexSchema, KeyRange, KeySchema,
-    LockedRow, RowFilter, RowId, ScanColumn, ScanSpec, TableSchema,
+    AccessPath, Command, CommandKind, ConflictingRows, Direction, ExclusionCheck, IndexSchema,
+    KeyRange, KeySchema, LockedRow, RowFilter, RowId, ScanColumn, ScanSpec, TableSchema,
 };
 
 use super::event_log::{Event, EventHeader, EventKind};
@@ -352,10 +352,14 @@ impl ExclusionRule {
         let search_row = &|| {
             let search =
                 |own_id| self.search_conflict(key, own_id, CommandKind::Constraint, environment);
-            let found = find_own_id()?.map_or(Ok(None), search)?;
-            let row_id = found.as_ref().map(|conflict| conflict.row_id);
+            let own_id = find_own_id()?;
+            let found = own_id.map_or(Ok(None), search)?;
+            let rows = (found.as_ref()).map(|found| ConflictingRows {
+                row_id: found.row_id,
+                tested_row_id: own_id.flatten(),
+            });
             conflict.set(found);
-            Ok(row_id)
+            Ok(rows)
         };
         let (index_number, prefix) = (self.index_number, &key[..self.prefix_length]);
         let check = ExclusionCheck { index_number, prefix, search_row, is_arbiter };

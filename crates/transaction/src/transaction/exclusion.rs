@@ -12,7 +12,9 @@ use super::row_locks::create_row_lock;
 use super::unique_keys::create_key_lock;
 use crate::ColumnSet;
 use crate::key::encode_field;
-use crate::{AccessPath, Command, ExclusionCheck, Key, LockMode, RowId, TableSchema};
+use crate::{
+    AccessPath, Command, ConflictingRows, ExclusionCheck, Key, LockMode, RowId, TableSchema,
+};
 
 impl Transaction {
     pub(super) fn find_excluding_row(
@@ -33,13 +35,18 @@ impl Transaction {
             let lock_count = self.locks.get_lock_count();
             self.hold_row_lock(table.id, lock, true)?;
             let version = self.get_table_versions(table.id).any_row;
-            let Some(row_id) = (check.search_row)()? else { return Ok(None) };
+            let Some(ConflictingRows { row_id, tested_row_id }) = (check.search_row)()? else {
+                return Ok(None);
+            };
             if self.is_pinned(table.id) {
                 break row_id;
             }
-            // A transaction that is changing the row may need the lock, and may end the conflict.
+            // A transaction that is changing either row may need the lock, and may end the conflict.
             self.locks.release_later_locks(lock_count);
-            if !self.locks.probe_lock(create_row_lock(table.id, row_id, LockMode::Share))?
+            let probe_row =
+                |id| self.locks.probe_lock(create_row_lock(table.id, id, LockMode::Share));
+            if !probe_row(row_id)?
+                && !tested_row_id.map_or(Ok(false), probe_row)?
                 && self.get_table_versions(table.id).any_row == version
             {
                 break row_id;

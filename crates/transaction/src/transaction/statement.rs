@@ -21,6 +21,8 @@ const MAX_SERIALIZABLE_RESTART_COUNT: u32 = 256;
 #[derive(Default)]
 pub(super) struct StatementState {
     is_restartable: Cell<bool>,
+    /// Whether a statement that is not `is_restartable` still restarts where it would otherwise fail.
+    may_restart_at_failure: Cell<bool>,
     /// Whether the next attempt would have a newer snapshot.
     is_refreshable: Cell<bool>,
     needs_restart: Cell<bool>,
@@ -48,7 +50,7 @@ impl Transaction {
             let _suspension = SharedAccess::suspend();
             attempt().map(|value| output = Some(value))
         });
-        self.statement.is_restartable.set(false);
+        self.forbid_restart();
         self.statement.validates_constraint.set(false);
         self.statement.catalog_version.set(None);
         self.finish_definition();
@@ -76,6 +78,7 @@ impl Transaction {
             let result = self.begin_attempt(context).and_then(|snapshot_version| {
                 let has_advanced = restart_count == 0 || snapshot_version >= head_version;
                 is_restartable.set(true);
+                self.statement.may_restart_at_failure.set(true);
                 is_refreshable
                     .set(!was_frozen && has_advanced && restart_count < max_restart_count);
                 attempt().and_then(|()| self.check_other_states(context))
@@ -85,7 +88,7 @@ impl Transaction {
                 let result = result.and_then(|()| self.validate_later_reads(context));
                 break result.and_then(|()| self.report_memory_usage());
             }
-            if !is_restartable.get() {
+            if !self.statement.may_restart_at_failure.get() {
                 break Err(self.create_conflict_error());
             }
             restart_count += 1;
@@ -130,6 +133,13 @@ impl Transaction {
     /// Must precede the first effect of the running statement that cannot be undone, such as a row
     /// that leaves the server.
     pub fn forbid_restart(&self) {
+        self.avoid_restart();
+        self.statement.may_restart_at_failure.set(false);
+    }
+
+    /// Must precede an effect that can be undone only until another session has seen it. The statement
+    /// then restarts only for a catalog that it cannot continue without.
+    pub fn avoid_restart(&self) {
         self.statement.is_restartable.set(false);
     }
 
