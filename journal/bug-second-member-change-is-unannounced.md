@@ -14,6 +14,6 @@
 
 **Cost.** A voluntary change starts up to 3 s later in a group without a timely owner.
 
-**Slow owners.** A change under a slow claim still ended the group's lock holders, for example while the gateways of two zones were down. A slow node now replies to announcements unless it has a group to hand off, so the change waits for such a claim too. Its handoffs migrate idle holders, as those of a drain do. A slow owner of an earlier release delays a replacement by up to 90 s.
+**Slow owners.** A change under a slow claim still ended the group's lock holders, for example while the gateways of two zones were down. A slow node now replies to announcements unless it has a group to hand off, so the change waits for such a claim too. Its handoffs migrate idle holders, as those of a drain do: an owner that was paused for 230 of every 234 ms lost its group and kept its holder, which had got 08006 before. A slow owner of an earlier release delays a replacement by up to 90 s.
 
 **Tests.** `change_waits_for_owner_whose_claim_is_late_after_repair_or_handoff` and `change_starts_after_timeout_without_claim_or_reply` in `celldb-replication`.

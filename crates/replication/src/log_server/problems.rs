@@ -59,7 +59,7 @@ impl LogServer {
             ),
             (
                 "pages_slow",
-                (self.page_speed != PageSpeed::Normal && !self.are_pages_stalled)
+                (self.page_speed != PageSpeed::Normal)
                     .then(|| "its page disk is too slow for its groups' logs".to_owned()),
             ),
             (
