@@ -10,7 +10,7 @@
 - Each plan has its own schema of a table, and so had its own entry in the read set. With 8,000 different statements, the changed rows were listed and their keys computed 8,000 times.
 - The checks of later searches and of `SKIP LOCKED` computed the keys of the transaction's own writes again for each read of each other writer.
 
-**Fix.** `ChangeImages` is the one search of changed rows, and counts steps for each row. From the ninth read of a tree on, it sorts the rows by key, and hashes them by the columns that filters equate with a value. A filter keeps its registers during one read, so an array is sorted once. Beyond 32 entries for one table, plans with equal schemas share one.
+**Fix.** `ChangeImages` is the one search of changed rows, and counts steps for each row. From the ninth read of a tree on, it sorts the rows by key, and hashes them by the columns that filters equate with a value, or by their terms in a searched GIN index. A filter keeps its registers during one read, so an array is sorted once. Beyond 32 entries for one table, plans with equal schemas share one.
 
 A yield admits no conflict: validation covers the commits up to one version, and a commit whose head has moved validates the further ones in its next attempt.
 
@@ -19,7 +19,7 @@ A yield admits no conflict: validation covers the commits up to one version, and
 | 8,000 searches, 8,000 inserts | Stopped after 50 s | The same |
 | Three lists of 8,000 values, 8,000 updates | 16.9 s | 6.4 s |
 
-Both now take under 0.15 s.
+Neither now has a slice above 25 ms.
 
 **Rejected.** Merging the reads beyond a budget, which turns commits that succeed into 40001. Sharing equal schemas from the first read on: the history summarizes an entry as a whole, so an insert's probes would widen the searches of other statements.
 

@@ -21,6 +21,8 @@ struct Scope {
     interrupt: Rc<Interrupt>,
     /// The first error. It is kept because comparisons and clocks cannot return one.
     error: Option<SqlError>,
+    /// See [`run_uncancellable`].
+    is_cancellable: bool,
 }
 
 thread_local! {
@@ -35,9 +37,24 @@ pub(crate) fn run_preemptible<T>(
     function: impl FnOnce() -> SqlResult<T>,
 ) -> SqlResult<T> {
     reset_step_count();
-    let outer_scope = SCOPE.replace(Some(Scope { interrupt: interrupt.clone(), error: None }));
+    let outer_scope = SCOPE.replace(Some(Scope {
+        interrupt: interrupt.clone(),
+        error: None,
+        is_cancellable: true,
+    }));
     let result = function();
     SCOPE.replace(outer_scope).and_then(|scope| scope.error).map_or(result, Err)
+}
+
+/// Runs `function`, which ends or undoes work. It yields in
+/// [`count_steps`](celldb_sql_types::count_steps), which never fails, and it uses no worker.
+pub(crate) fn run_uncancellable<T>(interrupt: &Rc<Interrupt>, function: impl FnOnce() -> T) -> T {
+    reset_step_count();
+    let scope = Scope { interrupt: interrupt.clone(), error: None, is_cancellable: false };
+    let outer_scope = SCOPE.replace(Some(scope));
+    let output = run_in_host(function);
+    SCOPE.set(outer_scope);
+    output
 }
 
 /// Returns whether the running coroutine is inside [`run_preemptible`].
@@ -108,9 +125,9 @@ fn use_workers<T>(run: impl FnOnce(&WorkerSet, &Interrupt) -> T) -> T {
 
 fn find_interrupt() -> Option<Rc<Interrupt>> {
     let scope = SCOPE.take()?;
-    let interrupt = Rc::clone(&scope.interrupt);
+    let interrupt = scope.is_cancellable.then(|| Rc::clone(&scope.interrupt));
     SCOPE.set(Some(scope));
-    Some(interrupt)
+    interrupt
 }
 
 /// Makes [`run_preemptible`] fail, for a caller that cannot return `error`.
@@ -136,7 +153,10 @@ fn check_running_scope() -> SqlResult<()> {
 
 fn check_scope(check: impl FnOnce(&Interrupt) -> SqlResult<()>) -> SqlResult<()> {
     let Some(mut scope) = SCOPE.take() else { return Ok(()) };
-    scope.error = scope.error.or_else(|| check(&scope.interrupt).err());
+    match scope.is_cancellable {
+        true => scope.error = scope.error.or_else(|| check(&scope.interrupt).err()),
+        false => scope.interrupt.yield_despite_cancellation(),
+    }
     let result = scope.error.clone().map_or(Ok(()), Err);
     SCOPE.set(Some(scope));
     result

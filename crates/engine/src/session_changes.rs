@@ -19,7 +19,8 @@ use crate::setval_observers::ObservationFlag;
 pub(crate) struct SessionChanges {
     /// The values before the first change.
     previous_values: Option<SequenceValues>,
-    /// For each sequence, the last moves between which no other session has moved it.
+    /// For each sequence, the last moves between which no other session has moved it. In ascending
+    /// order of their state ids.
     sequence_moves: SmallVec<[SequenceMove; 1]>,
     pub setval_flags: Vec<ObservationFlag>,
     /// The acquisitions of advisory locks that have not been released.
@@ -41,12 +42,16 @@ impl SessionChanges {
     }
 
     pub fn add_sequence_move(&mut self, next: SequenceMove) {
-        match self.sequence_moves.iter_mut().find(|last| last.state_id == next.state_id) {
-            None => self.sequence_moves.push(next),
-            Some(last) if last.to == next.from => {
+        let moves = &mut self.sequence_moves;
+        match moves.binary_search_by_key(&next.state_id, |last| last.state_id) {
+            Err(index) => moves.insert(index, next),
+            Ok(index) if moves[index].to == next.from => {
+                let last = &mut moves[index];
                 (last.to, last.has_setval) = (next.to, last.has_setval || next.has_setval);
             }
-            Some(last) => self.is_irreversible |= std::mem::replace(last, next).has_setval,
+            Ok(index) => {
+                self.is_irreversible |= std::mem::replace(&mut moves[index], next).has_setval
+            }
         }
     }
 

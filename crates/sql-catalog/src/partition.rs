@@ -12,6 +12,7 @@ use celldb_sql_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::object_index::count_object_steps;
 use super::{Catalog, Constraint, Index, IndexKey, Item, Object, ObjectKey, Oid, Table};
 
 /// This type and its parts are in the disk format.
@@ -153,11 +154,11 @@ impl Catalog {
         tables
     }
 
-    /// Returns `table`, its parent, and so on up to the root.
+    /// Returns `table`, its parent, and so on up to the root. A long list may yield.
     pub fn list_ancestors<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Table> {
-        std::iter::successors(Some(table), |table| {
+        count_object_steps(std::iter::successors(Some(table), |table| {
             self.get_object(table.get_parent_id()?)?.as_table()
-        })
+        }))
     }
 
     /// Returns the root of the partition hierarchy of `id`, which is `id` unless that is a partition.

@@ -11,6 +11,7 @@ use celldb_sql_parser::lexer::{READER_SUFFIX, truncate_identifier};
 use celldb_sql_types::{SqlResult, sql_error};
 use serde::{Deserialize, Serialize};
 
+use super::object_index::count_object_steps;
 use super::{Acl, Catalog, Object, ObjectKey, Oid};
 
 /// Stands for `PUBLIC` in a grant or a policy.
@@ -176,15 +177,14 @@ impl Catalog {
     }
 
     /// Returns `role_id` and the roles that it reaches through the members that `is_followed` accepts.
+    /// A long list may yield.
     fn list_ancestor_roles(&self, role_id: Oid, is_followed: fn(&Role) -> bool) -> Vec<Oid> {
-        let (mut ids, mut index) = (Vec::from_iter(self.find_role(role_id).map(|_| role_id)), 0);
-        while let Some(role) = ids.get(index).and_then(|&id| self.find_role(id)) {
-            for &id in role.memberships.keys().filter(|_| is_followed(role)) {
-                if !ids.contains(&id) {
-                    ids.push(id);
-                }
-            }
-            index += 1;
+        let mut ids = Vec::from_iter(self.find_role(role_id).map(|_| role_id));
+        let mut reached_ids = BTreeSet::new();
+        for index in count_object_steps(0..) {
+            let Some(role) = ids.get(index).and_then(|&id| self.find_role(id)) else { break };
+            let parent_ids = role.memberships.keys().filter(|_| is_followed(role));
+            ids.extend(parent_ids.filter(|&&id| id != role_id && reached_ids.insert(id)));
         }
         ids
     }

@@ -77,7 +77,7 @@ impl Catalog {
         let id = security.object_id;
         let columns = self.list_columns(id);
         security.column_acls.retain(|column_id, acl| {
-            !acl.is_empty() && columns.iter().any(|(other, _)| other == column_id)
+            !acl.is_empty() && columns.binary_search_by_key(column_id, |(id, _)| *id).is_ok()
         });
         if security == self.get_security(id) {
             return;

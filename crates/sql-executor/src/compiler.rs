@@ -7,8 +7,9 @@ use celldb_sql_binder::tree::Expr;
 use celldb_sql_catalog::{Catalog, Oid, Table};
 use celldb_sql_planner::plan::{Definitions, ExpressionPlan, Scalar, Slot};
 use celldb_sql_planner::{NoStatistics, PlanOptions, PlanRequest};
-use celldb_sql_types::{SqlResult, Type, Value, Volatility};
+use celldb_sql_types::{SqlResult, Type, Value, Volatility, count_steps};
 use celldb_transaction::TableSchema;
+use rustc_hash::FxHashMap;
 
 use crate::expression::{Evaluation, Program, ProgramBuilder};
 use crate::operator::Profile;
@@ -29,7 +30,7 @@ pub(crate) struct Compiler<'a> {
     pub has_ordinary_increment: bool,
     /// The statement runs no function or trigger, and changes no setting.
     pub has_fixed_environment: bool,
-    pub schemas: Vec<Arc<TableSchema>>,
+    pub schemas: FxHashMap<Oid, Arc<TableSchema>>,
     /// Those of the statement. A partition is locked in the mode of its table.
     pub table_locks: &'a [celldb_transaction::TableLock],
 }
@@ -45,7 +46,7 @@ impl<'a> Compiler<'a> {
             skipping_locks: Vec::new(),
             has_ordinary_increment: false,
             has_fixed_environment: false,
-            schemas: Vec::new(),
+            schemas: FxHashMap::default(),
             table_locks: &[],
         }
     }
@@ -59,11 +60,12 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn get_table_schema(&mut self, table_id: Oid) -> SqlResult<Arc<TableSchema>> {
-        if let Some(schema) = self.schemas.iter().find(|schema| schema.id == table_id) {
+        count_steps(16)?;
+        if let Some(schema) = self.schemas.get(&table_id) {
             return Ok(Arc::clone(schema));
         }
         let schema = create_table_schema(self.catalog.get_table(table_id)?, self.catalog)?;
-        self.schemas.push(Arc::clone(&schema));
+        self.schemas.insert(table_id, Arc::clone(&schema));
         Ok(schema)
     }
 

@@ -1,6 +1,6 @@
 //! Searches the old and new images of changed rows for those that can change the result of a read.
 //!
-//! The first reads scan the images. Later ones search them by key, and by the equalities of their filters.
+//! The first reads scan the images. Later ones search them by key, and by the equalities and terms of their filters.
 
 use std::hash::{BuildHasher, Hasher};
 use std::ops::{Bound, Range, RangeInclusive};
@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_types::{
-    Context, Cost, SqlResult, Type, Value, count_steps, hash_value, run_with_cost,
+    Context, Cost, SqlResult, Term, Type, Value, count_steps, hash_value, run_with_cost,
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
@@ -50,16 +50,24 @@ pub(crate) struct TreeImages<'a> {
     /// In the order of their keys, once `read_count` exceeds [`MAX_SCANNING_READ_COUNT`].
     images: Vec<Image<'a>>,
     read_count: usize,
-    column_indexes: Vec<ColumnIndex>,
+    hash_indexes: Vec<HashIndex>,
     has_unknown_row: bool,
     /// The last change whose key cannot be computed.
     pub unknown_key_version: Version,
 }
 
-struct ColumnIndex {
-    column: (usize, Type),
-    /// For each hash of the column's value, the ascending indexes of its images.
-    image_indexes: FxHashMap<u64, SmallVec<[usize; 2]>>,
+#[derive(Clone, Copy, PartialEq)]
+enum HashSource {
+    /// The hash of the value at this column index.
+    Column(usize, Type),
+    /// The terms of the inverted index with this number.
+    Terms(usize),
+}
+
+struct HashIndex {
+    source: HashSource,
+    /// The ascending indexes of the images with each hash. `None` if the terms of an image are unknown.
+    image_indexes: Option<FxHashMap<u64, SmallVec<[usize; 2]>>>,
 }
 
 impl<'a> ChangeImages<'a> {
@@ -120,7 +128,7 @@ impl<'a> TreeImages<'a> {
             order: KeyOrder::new(table, path),
             images,
             read_count: 0,
-            column_indexes: Vec::new(),
+            hash_indexes: Vec::new(),
             has_unknown_row,
             unknown_key_version,
         })
@@ -135,7 +143,7 @@ impl<'a> TreeImages<'a> {
         context: &dyn Context,
     ) -> SqlResult<SmallVec<[&Image<'a>; 1]>> {
         let range = self.find_range(read)?;
-        let selected = self.select_by_equality(read, range.clone())?;
+        let selected = self.select_by_hash(read, range.clone(), context)?;
         let candidate_count = selected.as_ref().map_or(range.len(), Vec::len);
         let (mut matches, mut series_filter) = (SmallVec::new(), None);
         for position in 0..candidate_count {
@@ -190,45 +198,83 @@ impl<'a> TreeImages<'a> {
         Ok(start..start + images[start..].partition_point(|image| locate_image(image).is_eq()))
     }
 
-    /// Returns the part of `range` that may satisfy the most selective equality of the filter of `read`.
-    fn select_by_equality(
+    /// Returns the part of `range` that may satisfy the most selective equality or group of terms of the
+    /// filter of `read`.
+    fn select_by_hash(
         &mut self,
         read: &Read,
         range: Range<usize>,
+        context: &dyn Context,
     ) -> SqlResult<Option<Vec<usize>>> {
         let is_worthwhile = self.read_count > MAX_SCANNING_READ_COUNT
             && range.len() > MAX_SCANNED_IMAGE_COUNT
             && !self.has_unknown_row;
         let Some(filter) = read.filter.as_ref().filter(|_| is_worthwhile) else { return Ok(None) };
-        let mut keys = Vec::new();
+        let mut conditions = Vec::new();
         for ColumnEquality { column_index, data_type, value } in filter.list_equalities() {
-            keys.push((
-                self.index_column((column_index, data_type))?,
-                hash_field(value, data_type),
-            ));
+            let number = self.open_index(HashSource::Column(column_index, data_type), context)?;
+            conditions.push((number, vec![hash_field(value, data_type)]));
         }
-        let list_candidates = |(number, hash): (usize, u64)| {
-            let indexes = self.column_indexes[number].image_indexes.get(&hash);
-            let indexes = indexes.map_or(&[][..], |indexes| &indexes[..]);
-            let find_position = |bound| indexes.partition_point(|&index| index < bound);
-            &indexes[find_position(range.start)..find_position(range.end)]
+        if let Some((index_number, groups @ [_, ..])) = filter.find_required_terms() {
+            let number = self.open_index(HashSource::Terms(index_number), context)?;
+            let to_hashes = |terms: &Vec<Term>| terms.iter().map(|&term| term as u64).collect();
+            conditions.extend(groups.iter().map(|terms| (number, to_hashes(terms))));
+        }
+        let list_candidates = |(number, hashes): (usize, Vec<u64>)| {
+            let image_indexes = self.hash_indexes[number].image_indexes.as_ref()?;
+            let lists = hashes.iter().filter_map(|hash| image_indexes.get(hash)).map(|indexes| {
+                let find_position = |bound| indexes.partition_point(|&index| index < bound);
+                &indexes[find_position(range.start)..find_position(range.end)]
+            });
+            Some(Vec::from_iter(lists))
         };
-        Ok(keys.into_iter().map(list_candidates).min_by_key(|list| list.len()).map(<[_]>::to_vec))
+        let count_images =
+            |lists: &Vec<&[usize]>| lists.iter().map(|list| list.len()).sum::<usize>();
+        Ok(conditions.into_iter().filter_map(list_candidates).min_by_key(count_images).map(
+            |lists| {
+                let mut indexes = lists.concat();
+                indexes.sort();
+                indexes.dedup();
+                indexes
+            },
+        ))
     }
 
-    /// Returns the position of `column` in `column_indexes`.
-    fn index_column(&mut self, column: (usize, Type)) -> SqlResult<usize> {
-        if let Some(number) = self.column_indexes.iter().position(|index| index.column == column) {
+    /// Returns the position of `source` in `hash_indexes`.
+    fn open_index(&mut self, source: HashSource, context: &dyn Context) -> SqlResult<usize> {
+        if let Some(number) = self.hash_indexes.iter().position(|index| index.source == source) {
             return Ok(number);
         }
-        let mut image_indexes = FxHashMap::<_, SmallVec<_>>::default();
+        let (mut image_indexes, mut is_complete) = (FxHashMap::<_, SmallVec<_>>::default(), true);
         for (index, image) in self.images.iter().enumerate() {
-            count_steps(STEPS_PER_IMAGE)?;
             let row = image.row.expect("has_unknown_row is false");
-            image_indexes.entry(hash_field(&row[column.0], column.1)).or_default().push(index);
+            let Some(hashes) = self.list_hashes(row, source, context) else {
+                is_complete = false;
+                break;
+            };
+            for hash in hashes {
+                count_steps(STEPS_PER_IMAGE)?;
+                image_indexes.entry(hash).or_default().push(index);
+            }
         }
-        self.column_indexes.push(ColumnIndex { column, image_indexes });
-        Ok(self.column_indexes.len() - 1)
+        self.hash_indexes
+            .push(HashIndex { source, image_indexes: is_complete.then_some(image_indexes) });
+        Ok(self.hash_indexes.len() - 1)
+    }
+
+    fn list_hashes(
+        &self,
+        row: &Row,
+        source: HashSource,
+        context: &dyn Context,
+    ) -> Option<SmallVec<[u64; 1]>> {
+        Some(match source {
+            HashSource::Column(index, data_type) => [hash_field(&row[index], data_type)].into(),
+            HashSource::Terms(number) => {
+                let terms = self.table.indexes[number].get_term_source()?.list_terms(row, context);
+                terms.ok()?.into_iter().map(|term| term as u64).collect()
+            }
+        })
     }
 
     fn is_past_last_row(&self, image: &Image, read: &Read) -> bool {

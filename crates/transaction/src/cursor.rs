@@ -10,7 +10,7 @@ use celldb_sql_types::{Context, SqlResult, Term, Value, count_steps};
 use crate::dependencies::DependencyTracker;
 use crate::key::{IndexEntry, create_row_key};
 use crate::read_set::{Claim, Read, ReadNumber, ReadSet, ReadVersions, ScanEnd};
-use crate::term_cursor::TermCursor;
+use crate::term_cursor::{TermCursor, TermFilter};
 use crate::write_set::SharedTableWrites;
 use crate::{
     AccessPath, ColumnSet, Command, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, RowId,
@@ -139,7 +139,8 @@ impl Cursor {
     }
 
     /// Starts a scan of a whole table, which may omit the rows that lack all terms of one of the
-    /// `groups` in the inverted index `index_number`. The filter must reject those rows.
+    /// `groups` in the inverted index `index_number`. The filter must reject those rows, and
+    /// [`set_filter`](Self::set_filter) must precede each such scan.
     pub fn seek_terms(
         &mut self,
         index_number: usize,
@@ -150,6 +151,9 @@ impl Cursor {
         self.seek(KeyRange::ALL, Direction::Forward, context)?;
         let snapshot = self.command.0.select_snapshot(self.scan.table.id);
         self.stored = TermCursor::open(snapshot, &self.scan, index_number, groups)?;
+        if let Some(ReadRecorder { filter: Some(filter), .. }) = &mut self.recorder {
+            *filter = Rc::new(TermFilter::new(filter.clone(), index_number, groups));
+        }
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, SqlError, SqlResult, SqlState, Type, Value};
+use celldb_sql_types::{Context, SqlError, SqlResult, SqlState, Term, Type, Value};
 
 use crate::{
     CarriedColumn, CatalogRead, ColumnSet, Command, Cursor, Definitions, KeyRange, LockMode,
@@ -318,6 +318,12 @@ pub trait RowFilter {
     /// Returns equalities that each matching row satisfies.
     fn list_equalities(&self) -> Vec<ColumnEquality<'_>> {
         Vec::new()
+    }
+
+    /// Returns the number of an inverted index, and groups of its terms. Each row that can affect the read
+    /// has a term of each group.
+    fn find_required_terms(&self) -> Option<(usize, &[Vec<Term>])> {
+        None
     }
 
     /// Returns an equivalent filter that copies and sorts its operands once for all rows, if there is one.

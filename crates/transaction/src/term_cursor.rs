@@ -11,7 +11,10 @@ use std::sync::Arc;
 use celldb_sql_types::{Context, SqlResult, StoredValue, Term, Value, count_steps};
 
 use crate::key::create_row_key;
-use crate::{AccessPath, Direction, Key, KeyRange, RowId, ScanSpec, Snapshot, StoredCursor};
+use crate::{
+    AccessPath, ColumnEquality, Direction, Key, KeyRange, RowFilter, RowId, ScanSpec, Snapshot,
+    StoredCursor,
+};
 
 /// Further conditions are left to the filter.
 const MAX_GROUP_COUNT: usize = 12;
@@ -36,6 +39,44 @@ pub(crate) struct TermCursor {
     next_row_id: Option<RowId>,
     batch: VecDeque<RowId>,
     batch_size: usize,
+}
+
+/// The filter of a scan, with the terms by which it has searched.
+pub(crate) struct TermFilter {
+    filter: Rc<dyn RowFilter>,
+    index_number: usize,
+    groups: Vec<Vec<Term>>,
+}
+
+impl TermFilter {
+    pub fn new(filter: Rc<dyn RowFilter>, index_number: usize, groups: &[Vec<Term>]) -> Self {
+        /// A read keeps these, so they take about as much memory as its record.
+        const MAX_KEPT_COUNT: usize = 4;
+        let groups = groups.iter().filter(|terms| terms.len() <= MAX_KEPT_COUNT);
+        Self { filter, index_number, groups: groups.take(MAX_KEPT_COUNT).cloned().collect() }
+    }
+}
+
+impl RowFilter for TermFilter {
+    fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
+        self.filter.matches_row(row, context)
+    }
+
+    fn matches_late_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
+        self.filter.matches_late_row(row, context)
+    }
+
+    fn list_equalities(&self) -> Vec<ColumnEquality<'_>> {
+        self.filter.list_equalities()
+    }
+
+    fn find_required_terms(&self) -> Option<(usize, &[Vec<Term>])> {
+        Some((self.index_number, &self.groups))
+    }
+
+    fn begin_series(&self) -> Option<Rc<dyn RowFilter + '_>> {
+        self.filter.begin_series()
+    }
 }
 
 impl PostingList {

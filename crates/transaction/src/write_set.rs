@@ -9,7 +9,9 @@ use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, Cost, SqlResult, Value, count_steps, run_with_cost};
+use celldb_sql_types::{
+    Context, Cost, SqlResult, Value, count_steps, drop_in_background, run_with_cost,
+};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -60,6 +62,10 @@ impl WriteSet {
             );
             writes
         })
+    }
+
+    pub fn count_tables(&self) -> usize {
+        self.tables.borrow().len()
     }
 
     pub fn list_tables(&self) -> SmallVec<[SharedTableWrites; 4]> {
@@ -189,6 +195,10 @@ impl TableWrites {
         )
     }
 
+    pub fn get_last_write_bytes(&self) -> usize {
+        self.log.last().map_or(0, |entry| entry.write.get_byte_count())
+    }
+
     pub fn get_row_count(&self) -> usize {
         self.last_indexes.len()
     }
@@ -269,17 +279,32 @@ impl TableWrites {
             };
             self.byte_count -= entry.write.get_byte_count();
             self.undone_count += 1;
+            // A cancelled statement still has to undo its writes.
+            count_steps(2).ok();
         }
         for check_number in self.late_indexes.values_mut() {
             check_number.take_if(|number| *number >= first_number);
         }
         if self.undone_count > self.log.len() + MAX_EXCESS_UNDONE_COUNT {
-            self.undone_count = 0;
-            self.indexes.clear();
+            drop_rows(std::mem::take(&mut self.undone_count), std::mem::take(&mut self.indexes));
         }
         for index in self.indexes.values_mut() {
             index.write_count = index.write_count.min(self.log.len());
         }
+    }
+}
+
+impl Drop for TableWrites {
+    fn drop(&mut self) {
+        let (log, indexes) = (std::mem::take(&mut self.log), std::mem::take(&mut self.indexes));
+        drop_rows(log.len() + self.undone_count, (log, indexes));
+    }
+}
+
+/// Drops `owner`, on another thread if its `row_count` rows would take over a millisecond.
+pub(crate) fn drop_rows(row_count: usize, owner: impl Send + 'static) {
+    if Cost::of_elements(row_count).is_high() {
+        drop_in_background(owner);
     }
 }
 

@@ -16,6 +16,17 @@ impl Transaction {
     /// Returns the state after the deferred triggers. An error means that the transaction has not
     /// committed and never will.
     pub fn commit(mut self, receipt: Option<&Receipt>) -> SqlResult<TransactionState> {
+        let result = self.append_commit(receipt);
+        // The caller must send the notifications before any later commit sends its own.
+        let has_channel_command =
+            |state: &TransactionState| !state.list_channel_commands().is_empty();
+        if !result.as_ref().is_ok_and(has_channel_command) {
+            self.release_many_locks();
+        }
+        result
+    }
+
+    fn append_commit(&mut self, receipt: Option<&Receipt>) -> SqlResult<TransactionState> {
         self.check_not_failed()?;
         self.savepoints.clear();
         let context @ TransactionContext { session, .. } = &*self.context;

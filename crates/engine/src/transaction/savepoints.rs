@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transaction::RowStore;
 
 use super::{Transaction, TransactionOptions};
+use crate::preemption::run_uncancellable;
 
 const MAX_SAVEPOINT_DEPTH: usize = 10_000;
 
@@ -56,8 +57,11 @@ impl Transaction {
         (self.is_failed, self.is_in_copy) = (true, false);
         match self.savepoints.last() {
             // The rollback that ends the failed state reports an error again.
-            Some(mark) => drop(self.context.rows.roll_back_to(&mark.rows)),
-            None => self.reset_context(),
+            Some(mark) => drop(self.undo_rows(mark)),
+            None => {
+                self.release_many_locks();
+                self.reset_context();
+            }
         }
     }
 
@@ -67,9 +71,28 @@ impl Transaction {
         self.savepoints.truncate(savepoint.depth + 1);
         let mark = &self.savepoints[savepoint.depth];
         self.context.session.executor_state.restore_transaction_state(&mark.state);
-        let result = self.context.rows.roll_back_to(&mark.rows);
+        let result = self.undo_rows(mark);
         self.is_failed = result.is_err();
         result
+    }
+
+    fn undo_rows(&self, mark: &SavepointMark) -> SqlResult<()> {
+        let context = &self.context;
+        run_uncancellable(&context.session.interrupt, || context.rows.roll_back_to(&mark.rows))
+    }
+
+    /// Like dropping the transaction, but it yields if it has many locks.
+    pub fn roll_back(self) {
+        self.release_many_locks();
+    }
+
+    /// Directly precedes the end of the transaction.
+    pub(super) fn release_many_locks(&self) {
+        let context = &self.context;
+        if context.rows.has_many_locks() {
+            context.set_id(None);
+            run_uncancellable(&context.session.interrupt, || context.rows.release_many_locks());
+        }
     }
 
     fn restore_options(&self, savepoint: Savepoint) -> SqlResult<()> {

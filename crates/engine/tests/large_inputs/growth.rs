@@ -120,6 +120,21 @@ fn slices_do_not_grow_and_work_grows_linearly() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+/// Releasing a lock allocates nothing, so only the number of slices shows whether that yields.
+#[test]
+fn end_of_a_transaction_with_many_locks_yields() {
+    let _guard = SERIAL_EXECUTION.lock();
+    for end in ["COMMIT", "ROLLBACK", "ROLLBACK TO"] {
+        let lines = vec![
+            "CREATE TABLE entries AS SELECT generate_series(1, $n) AS id",
+            "BEGIN READ COMMITTED;; SAVEPOINT;; SELECT FROM entries FOR UPDATE",
+            end,
+        ];
+        let work = measure_shape(&Shape { name: end, size: 16_000, lines }, 16_000)[2];
+        assert!(work.slice_count >= 10, "{end}: {work:?}");
+    }
+}
+
 #[test]
 fn refuses_nested_repetitions_before_it_binds_them() {
     let _guard = SERIAL_EXECUTION.lock();

@@ -104,7 +104,7 @@ impl Client {
                 *block = Some((self.session.begin(options), Vec::new()));
             }
             ("COMMIT", block) => drop(block.take().unwrap().0.commit(None)?),
-            ("ROLLBACK", block) => *block = None,
+            ("ROLLBACK", block) => block.take().unwrap().0.roll_back(),
             ("SAVEPOINT", Some((transaction, savepoints))) => {
                 savepoints.push(transaction.create_savepoint()?)
             }

@@ -8,6 +8,30 @@ fn join_numbers(count: usize, separator: &str, format: impl Fn(usize) -> String)
 }
 
 #[test]
+fn appends_to_an_array_variable_as_a_copy_would() {
+    run_test(|fixture| {
+        fixture.run(
+            "CREATE FUNCTION build_arrays() RETURNS text LANGUAGE plpgsql AS $$
+            DECLARE numbers bigint[]; texts text[] := '{}'; copy bigint[]; other bigint[];
+                amounts numeric(4, 1)[] := '{}';
+            BEGIN
+                FOR i IN 1..100 LOOP
+                    copy := numbers;
+                    numbers := numbers || (cardinality(numbers) + 1)::bigint;
+                    other := numbers || 0::bigint;
+                    texts := array_append(texts, repeat('a', 3 * i));
+                    amounts := amounts || 1.26;
+                END LOOP;
+                BEGIN numbers := numbers || 1 / other[101]; EXCEPTION WHEN division_by_zero THEN END;
+                RETURN concat_ws(' ', numbers[1:3], numbers[99:], array_length(copy, 1),
+                    array_upper(other, 1), length(texts[100]), amounts[100], array_length(texts[0:0], 1));
+            END $$",
+        );
+        assert_eq!(fixture.run("SELECT build_arrays()"), "{NULL,2,3} {99,100} 99 101 300 1.3");
+    });
+}
+
+#[test]
 fn sort_by_a_large_enum_yields() {
     run_test(|fixture| {
         let labels = join_numbers(4000, ", ", |index| format!("'category_{index}'"));

@@ -139,3 +139,29 @@ fn each_of_many_searches_conflicts_only_with_its_own_rows() {
         }
     }
 }
+
+#[test]
+fn each_of_many_term_searches_conflicts_only_with_its_own_rows() {
+    for condition in ["tags @> ARRAY[number, 0]", "tags && ARRAY[-1, number]"] {
+        for (last_tag, expected) in [(100, "COMMIT"), (3, "40001"), (50, "40001")] {
+            run_test(move |fixture| {
+                let insert_items = |numbers| {
+                    format!("INSERT INTO items SELECT ARRAY[0, n] FROM ({numbers}) AS tags (n)")
+                };
+                fixture.connect().run_all(&format!(
+                    "CREATE TABLE items (tags int[]); CREATE INDEX ON items USING gin (tags); {}",
+                    insert_items("SELECT generate_series(1000, 3000)".to_owned())
+                ));
+                let [reader] = fixture.begin("BEGIN");
+                let searches = format!(
+                    "DO $$ BEGIN FOR number IN 1..60 LOOP PERFORM FROM items WHERE {condition}; END LOOP; END $$"
+                );
+                assert_eq!(reader.run(&searches), "DO");
+                fixture.connect().run_all(&insert_items(format!(
+                    "SELECT generate_series(200, 240) UNION SELECT {last_tag}"
+                )));
+                assert_eq!(reader.commit_after("DELETE FROM accounts"), expected, "{condition}");
+            });
+        }
+    }
+}

@@ -327,13 +327,13 @@ impl TransactionBlock {
         self.has_statements = true;
         match &mut self.transaction {
             Some(transaction) if !self.savepoints.is_empty() => transaction.fail(),
-            _ => drop(self.take_transaction()),
+            _ => self.take_transaction().into_iter().for_each(Transaction::roll_back),
         }
     }
 
     /// Ends the block, and rolls back its transaction unless that has been taken.
     pub fn finish(&mut self) {
-        self.take_transaction();
+        self.take_transaction().into_iter().for_each(Transaction::roll_back);
         (self.savepoints, self.has_utility_statement) = (Vec::new(), false);
         (self.has_utility_snapshot, self.initial_modes, self.begin_time) = (false, None, None);
         self.context.setval_guard.has_call.set(false);

@@ -236,6 +236,8 @@ pub(super) fn find_dependents(
                 dependents.entry(edge.referenced).or_default().push(edge.dependent);
             }
         }
+        // A cancellation also fails the next check, which can report it.
+        count_steps(2).ok();
         pending_items.extend(dependents.remove(&item).unwrap_or_default());
     }
     found_items

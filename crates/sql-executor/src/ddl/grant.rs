@@ -90,6 +90,10 @@ fn revoke_dependent_grants(
         if options.is_empty() {
             continue;
         }
+        count_steps(1 + acl.get_items().len() / SCANNED_ITEMS_PER_STEP)?;
+        if acl.get_items().iter().all(|item| item.grantor_id != role_id) {
+            continue;
+        }
         count_steps(acl.get_items().len())?;
         let role_ids = catalog.list_inherited_roles(role_id);
         if role_ids.contains(&owner_id) {
@@ -291,6 +295,7 @@ impl SchemaEditor<'_> {
         grantee_ids: &[Oid],
     ) -> SqlResult<()> {
         let (catalog, mut security) = (&self.catalog, self.catalog.get_security(id));
+        count_steps(4 * security.column_acls.len())?;
         let (owner_id, role_id) = (security.owner_id, catalog.get_role_id());
         let (grantor_id, privileges) = if catalog.owns_object(id) {
             (owner_id, requested)

@@ -131,6 +131,15 @@ impl<'a> ProgramBuilder<'a> {
         }
     }
 
+    /// Returns whether `scalar` is a subquery that runs once in an execution.
+    pub(super) fn is_invariant_subquery(&self, scalar: &Scalar) -> bool {
+        let ScalarKind::Subplan { index, arguments, .. } = &scalar.kind else { return false };
+        self.hoisted_volatility == Some(Volatility::Stable)
+            && arguments.is_empty()
+            && !scalar.is_volatile()
+            && self.subplans[*index].as_ref().is_some_and(|subplan| !subplan.is_correlated)
+    }
+
     pub(super) fn add_load(&mut self, value: Value, target: Register) {
         self.steps.push(Step::Load { value: Box::new(value), target });
     }
@@ -243,6 +252,14 @@ impl<'a> ProgramBuilder<'a> {
                     target,
                 }
             }
+            [array, Scalar { kind: ScalarKind::Constant(Value::Int(1)), .. }]
+                if is_array_function(&callee, &["array_length", "array_upper"], array) =>
+            {
+                Step::ArrayLength { array: self.add_value(array), is_zero_null: true, target }
+            }
+            [array] if is_array_function(&callee, &["cardinality"], array) => {
+                Step::ArrayLength { array: self.add_value(array), is_zero_null: false, target }
+            }
             [operand] if is_cast_of_integer_to_numeric(&callee) => {
                 Step::IntegerToNumeric { source: self.add_value(operand), target }
             }
@@ -302,6 +319,11 @@ fn find_arithmetic(callee: &Callee) -> Option<(ArithmeticOperator, u32)> {
         _ => return None,
     };
     Some((operator, unused_bit_count))
+}
+
+fn is_array_function(callee: &Callee, names: &[&str], array: &Scalar) -> bool {
+    matches!(array.data_type, Type::Array(_))
+        && matches!(callee.routine, Routine::Function(function) if names.contains(&function.name))
 }
 
 fn is_cast_of_integer_to_numeric(callee: &Callee) -> bool {

@@ -36,7 +36,9 @@ impl ProgramBuilder<'_> {
 
     pub(super) fn add_in_array(&mut self, operand: &Scalar, array: &Scalar, target: Register) {
         let (source, element_type) = (self.add_value(operand), operand.data_type);
-        if self.is_invariant(array) && !self.is_invariant(operand) {
+        if (self.is_invariant(array) || self.is_invariant_subquery(array))
+            && !self.is_invariant(operand)
+        {
             self.add_search(source, element_type, target, |builder, target| {
                 builder.add_assignment(array, target)
             });

@@ -72,6 +72,12 @@ pub(super) enum Step {
         subscript: Register,
         target: Register,
     },
+    /// The number of elements, which does not copy the array.
+    ArrayLength {
+        array: Register,
+        is_zero_null: bool,
+        target: Register,
+    },
     IntegerToNumeric {
         source: Register,
         target: Register,
@@ -230,6 +236,15 @@ impl Program {
                         .map_or(Value::Null, Value::copy);
                     store_value(&mut registers[target], element);
                     account_for_value(registers, target, host)?;
+                }
+                Step::ArrayLength { array, is_zero_null, target } => {
+                    let length = match &registers[array] {
+                        Value::Array(elements) if !(is_zero_null && elements.is_empty()) => {
+                            Value::Int(elements.len() as i64)
+                        }
+                        _ => Value::Null,
+                    };
+                    store_value(&mut registers[target], length);
                 }
                 Step::Arithmetic { ref operation, ref callee, target } => {
                     operation.compute(callee, registers, target, host)?;

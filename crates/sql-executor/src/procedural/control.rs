@@ -151,6 +151,12 @@ impl Interpreter<'_> {
     }
 
     fn run_assignment(&mut self, target: &Target, value: &Embedded) -> SqlResult<()> {
+        let expression = &self.prepare_statement(value)?.compiled.expression;
+        if expression.as_ref().is_some_and(|expression| expression.find_append().is_some())
+            && self.try_append_element(target, value)?
+        {
+            return Ok(());
+        }
         match self.evaluate(value)? {
             (record @ Value::Record(_), source) => {
                 let fields = Arc::clone(&self.prepare_statement(value)?.compiled.fields);
@@ -158,6 +164,37 @@ impl Interpreter<'_> {
             }
             (value, source) => self.assign_target(target, value, source),
         }
+    }
+
+    /// Runs `target := target || element` without a copy of the array. Returns `false` for another form.
+    #[inline(never)]
+    fn try_append_element(&mut self, target: &Target, value: &Embedded) -> SqlResult<bool> {
+        let Ok((value_index, descriptor)) = self.locate_target(target) else { return Ok(false) };
+        let data_type = descriptor.data_type;
+        if descriptor != data_type.into()
+            || data_type == Type::RECORD_ARRAY
+            || self.prepare_statement(value)?.compiled.columns[0].get_type() != descriptor
+        {
+            return Ok(false);
+        }
+        let Some((callee, element)) = self.evaluate_appended_element(value, value_index)? else {
+            return Ok(false);
+        };
+        match &mut self.frame.values[value_index] {
+            // The size of the whole array is checked and charged a few times for each doubling.
+            Value::Array(elements)
+                if element.get_size() <= MAX_UNMEASURED_ELEMENT_BYTES
+                    && !elements.len().is_multiple_of((elements.len() / 8).next_power_of_two()) =>
+            {
+                elements.push(element)
+            }
+            array => {
+                let arguments = [array.copy(), element];
+                let appended = callee.call(&arguments, &self.create_environment())?;
+                self.assign_target(target, appended, descriptor)?;
+            }
+        }
+        Ok(true)
     }
 
     fn run_element_assignment(

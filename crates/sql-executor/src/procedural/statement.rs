@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use celldb_sql_binder::routine::Callee;
 use celldb_sql_catalog::{Domain, ResultColumn, TypeDescriptor};
 use celldb_sql_parser::ast::procedural::{Command, Embedded};
 use celldb_sql_parser::ast::{self, Statement};
@@ -170,6 +171,31 @@ impl Interpreter<'_> {
             &Environment { catalog, ..*self.caller },
         )?;
         Ok(Some((value, compiled.columns[0].get_type())))
+    }
+
+    /// Returns the function and the element, if `query` appends one to the array at `value_index`.
+    pub(super) fn evaluate_appended_element(
+        &mut self,
+        query: &Embedded,
+        value_index: usize,
+    ) -> SqlResult<Option<(Arc<Callee>, Value)>> {
+        self.prepare_statement(query)?;
+        let Activation { prepared, frame, new_catalog, .. } = &mut *self.activation;
+        let Some(Prepared { compiled, registers, .. }) =
+            &mut prepared[query.id % MAX_PREPARED_COUNT]
+        else {
+            return Ok(None);
+        };
+        let Some(expression) = &compiled.expression else { return Ok(None) };
+        let Some((callee, _)) = expression.find_append().filter(|append| append.1 == value_index)
+        else {
+            return Ok(None);
+        };
+        let catalog = new_catalog.as_ref().unwrap_or(self.caller.catalog);
+        let environment = &Environment { catalog, ..*self.caller };
+        let element =
+            expression.evaluate_appended_element(registers, &mut frame.values, environment)?;
+        Ok(Some((Arc::clone(callee), element)))
     }
 
     pub(super) fn run_command(

@@ -68,7 +68,9 @@ impl CompiledPlan {
             });
         }
         let mut compiler = Compiler::new(&plan.definitions, &statement.catalog);
-        compiler.schemas.clone_from(&statement.schemas);
+        compiler
+            .schemas
+            .extend(statement.schemas.iter().map(|schema| (schema.id, Arc::clone(schema))));
         compiler.table_locks = &statement.table_locks;
         compiler.has_fixed_environment = !changes_settings;
         compiler.profile = profile;

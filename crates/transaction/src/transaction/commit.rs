@@ -10,7 +10,7 @@ use crate::change_images::ChangeImages;
 use crate::command::CommittedState;
 use crate::history::{CommittedChange, History};
 use crate::read_set::{Read, TableReads};
-use crate::write_set::TableWrites;
+use crate::write_set::{TableWrites, drop_rows};
 use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, TableId, TableSchema, Version};
 
 impl Transaction {
@@ -63,6 +63,7 @@ impl Transaction {
                 self.publish_keys(version, &changes, draft.is_some(), context);
                 self.publish_commit(version);
                 self.record_final_append();
+                drop_rows(changes.iter().map(|changes| changes.rows.len()).sum(), changes);
                 return Ok(Some(version));
             }
             drop(draft);

@@ -24,7 +24,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, check_interrupt, sql_error};
 
 use crate::command::CommandId;
 use crate::dependencies::DependencyTracker;
@@ -47,6 +47,9 @@ pub use savepoint::{Savepoint, WriteMark};
 use snapshot::SnapshotState;
 use statement::StatementState;
 use used_definitions::DefinitionUse;
+
+/// Releasing these takes about 0.3 ms.
+const LOCKS_PER_BATCH: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -174,6 +177,29 @@ impl Transaction {
     pub fn add_advisory_lock(&self, lock: Lock) {
         self.locks.add_lock(lock);
         self.allow_snapshot_advance();
+    }
+
+    /// Returns whether [`release_many_locks`](Self::release_many_locks) would release any.
+    pub fn has_many_locks(&self) -> bool {
+        self.locks.get_lock_count() > 2 * LOCKS_PER_BATCH
+    }
+
+    /// Releases most locks of a transaction that has committed or will be rolled back, and may yield.
+    /// The caller must then drop it.
+    pub fn release_many_locks(&self) {
+        // A draft must be dropped under its locks.
+        if self.draft.borrow().is_none() {
+            self.release_locks_in_batches(LOCKS_PER_BATCH);
+        }
+    }
+
+    /// Releases the newest locks, until at most one batch remains beyond the first `lock_count`.
+    fn release_locks_in_batches(&self, lock_count: usize) {
+        while self.locks.get_lock_count() > lock_count + LOCKS_PER_BATCH {
+            self.locks.release_later_locks(self.locks.get_lock_count() - LOCKS_PER_BATCH);
+            // A cancelled statement still has to release its locks.
+            check_interrupt().ok();
+        }
     }
 
     fn is_serializable(&self) -> bool {

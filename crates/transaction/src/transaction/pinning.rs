@@ -44,6 +44,8 @@ pub(super) struct PinningState {
     pub flushed_tables: RefCell<FxHashMap<TableId, (Arc<TableSchema>, WriteNumber)>>,
     /// The size of the writes that have moved to the draft.
     flushed_byte_count: Cell<usize>,
+    /// See [`Transaction::report_memory_growth`].
+    unreported_byte_count: Cell<usize>,
     /// Whether the draft differs from the last snapshot of it.
     pub has_unpublished_change: Cell<bool>,
     /// Whether a change of the draft has failed, and has not been undone.
@@ -74,11 +76,17 @@ impl Transaction {
         let is_held = self.locks.hold_lock(lock, should_wait)?;
         let added_count = self.locks.get_lock_count() - lock_count;
         let lock_counts = &mut *self.pinning.lock_counts.borrow_mut();
-        match lock_counts.iter_mut().find(|(id, _)| *id == table_id) {
-            Some((_, count)) => *count += added_count,
-            None => lock_counts.push((table_id, added_count)),
+        match lock_counts.binary_search_by_key(&table_id, |(id, _)| *id) {
+            Ok(index) => lock_counts[index].1 += added_count,
+            Err(index) => lock_counts.insert(index, (table_id, added_count)),
         }
         Ok(is_held)
+    }
+
+    fn count_granted_locks(&self, table_id: TableId) -> usize {
+        let lock_counts = self.pinning.lock_counts.borrow();
+        let index = lock_counts.binary_search_by_key(&table_id, |(id, _)| *id);
+        index.map_or(0, |index| lock_counts[index].1)
     }
 
     /// Follows each write and row lock. Pins `table` and flushes its writes, once they are many.
@@ -90,9 +98,7 @@ impl Transaction {
         let limits = &self.manager.limits;
         let writes = self.writes.borrow().find_table(table.id);
         let byte_count = writes.map_or(0, |writes| writes.borrow().byte_count);
-        let find_count = |&(id, count): &(TableId, usize)| (id == table.id).then_some(count);
-        let granted_count = self.pinning.lock_counts.borrow().iter().find_map(find_count);
-        let lock_count = granted_count.unwrap_or(0).min(self.locks.get_lock_count());
+        let lock_count = self.count_granted_locks(table.id).min(self.locks.get_lock_count());
         let is_flush_due = self.is_flush_due(table.id, byte_count);
         if is_flush_due || lock_count >= limits.pinning_lock_count {
             let factor =
@@ -105,6 +111,23 @@ impl Transaction {
                     self.apply_shared_increments(context)?;
                 }
                 self.change_table(table.id, context, |_| Ok(()))?;
+            }
+        }
+        self.report_memory_growth(table.id)
+    }
+
+    /// A report visits each table, so a transaction with many tables collects their growth first.
+    fn report_memory_growth(&self, table_id: TableId) -> SqlResult<()> {
+        const MAX_PROMPT_TABLE_COUNT: usize = 64;
+        const UNREPORTED_BYTES_PER_TABLE: usize = 128;
+        let table_count = self.writes.borrow().count_tables() + self.reads.borrow().tables.len();
+        if table_count > MAX_PROMPT_TABLE_COUNT {
+            let writes = self.writes.borrow().find_table(table_id);
+            let write_bytes = writes.map_or(0, |writes| writes.borrow().get_last_write_bytes());
+            let total_bytes = self.pinning.unreported_byte_count.take() + LOCK_BYTES + write_bytes;
+            if total_bytes < UNREPORTED_BYTES_PER_TABLE * table_count {
+                self.pinning.unreported_byte_count.set(total_bytes);
+                return Ok(());
             }
         }
         self.report_memory_usage()

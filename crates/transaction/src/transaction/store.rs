@@ -234,6 +234,7 @@ impl RowStore for Transaction {
         let _access = SharedAccess::begin();
         self.convert_writes_to_reads(savepoint)?;
         self.undo_writes(savepoint)?;
+        self.release_locks_in_batches(savepoint.lock_count);
         self.locks.release_later_locks(savepoint.lock_count);
         self.report_memory_usage()
     }

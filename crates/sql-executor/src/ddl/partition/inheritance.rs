@@ -12,7 +12,7 @@ use celldb_sql_catalog::{
     Object, Oid, Table, Trigger,
 };
 use celldb_sql_parser::ast::{ColumnChange, ConstraintDefinition, ConstraintKind, Definition};
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, count_steps, sql_error};
 
 use super::restrictions::{check_inherited_definitions, check_partitioned_table};
 use crate::ddl::SchemaEditor;
@@ -26,6 +26,14 @@ struct Link<'a> {
     previous: &'a Catalog,
     /// The statement has `ONLY`.
     is_only: bool,
+}
+
+/// What a statement has changed itself, before any inheritance.
+#[derive(Default)]
+struct HierarchyChanges {
+    /// By the id of their parent, in ascending order.
+    partition_ids: BTreeMap<Oid, Vec<Oid>>,
+    has_trigger: bool,
 }
 
 type Step<'e> = fn(&mut SchemaEditor<'e>, &Link) -> SqlResult<()>;
@@ -42,14 +50,20 @@ impl<'e> SchemaEditor<'e> {
         previous: &Catalog,
     ) -> SqlResult<()> {
         let (mut root_ids, mut parent_ids) = (BTreeSet::new(), BTreeMap::new());
+        let mut changes = HierarchyChanges::default();
         for id in self.catalog.list_changed_ids(previous) {
+            count_steps(8)?;
             let [old_parent_id, parent_id] =
                 [previous, &self.catalog].map(|catalog| find_table(catalog, id)?.get_parent_id());
             if old_parent_id != parent_id {
                 old_parent_id.into_iter().for_each(|id| _ = parent_ids.entry(id).or_insert(false));
                 parent_ids.extend(parent_id.map(|id| (id, true)));
             }
+            if let Some(parent_id) = parent_id {
+                changes.partition_ids.entry(parent_id).or_default().push(id);
+            }
             let trigger = self.catalog.get_object(id).and_then(Object::as_trigger);
+            changes.has_trigger |= trigger.is_some();
             for id in
                 [trigger.map_or(id, |trigger| trigger.table_id)].into_iter().chain(old_parent_id)
             {
@@ -60,7 +74,7 @@ impl<'e> SchemaEditor<'e> {
         }
         let is_only = definition.get_object_names().iter().any(|name| name.is_only);
         for root_id in root_ids {
-            self.update_hierarchy(root_id, previous, is_only)?;
+            self.update_hierarchy(root_id, previous, &changes, is_only)?;
         }
         self.finish_bound_changes(parent_ids)
     }
@@ -69,6 +83,7 @@ impl<'e> SchemaEditor<'e> {
         &mut self,
         root_id: Oid,
         previous: &Catalog,
+        changes: &HierarchyChanges,
         is_only: bool,
     ) -> SqlResult<()> {
         let descendants = self.catalog.list_descendants(root_id).into_iter();
@@ -91,10 +106,22 @@ impl<'e> SchemaEditor<'e> {
         ];
         for step in steps {
             for &parent_id in &parent_ids {
-                let parent = &self.get_table(parent_id)?.clone();
+                let parent = self.get_table(parent_id)?;
                 check_partitioned_table(parent)?;
-                let partitions = self.catalog.list_partitions(parent_id).map(|table| table.id);
-                for table_id in Vec::from_iter(partitions) {
+                let is_unchanged = !changes.has_trigger
+                    && find_table(previous, parent_id).is_some_and(|old| std::ptr::eq(old, parent));
+                // An unchanged partition has nothing to inherit from an unchanged parent.
+                let partition_ids = match is_unchanged {
+                    true => changes.partition_ids.get(&parent_id).cloned().unwrap_or_default(),
+                    false => {
+                        self.catalog.list_partitions(parent_id).map(|table| table.id).collect()
+                    }
+                };
+                if partition_ids.is_empty() {
+                    continue;
+                }
+                let parent = &parent.clone();
+                for table_id in partition_ids {
                     let old_parent_id =
                         find_table(previous, table_id).and_then(Table::get_parent_id);
                     let old_parent = old_parent_id.and_then(|id| find_table(previous, id));

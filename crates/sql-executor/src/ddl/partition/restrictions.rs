@@ -332,6 +332,7 @@ impl SchemaEditor<'_> {
         }
         let mut referencing_keys = BTreeSet::new();
         for &item in &all_items {
+            celldb_sql_types::count_steps(4)?;
             let object = self.catalog.get_object(item.get_object_id());
             let table_id = object
                 .and_then(Object::as_trigger)
