@@ -13,7 +13,7 @@ use crate::{Membership, get_status};
 
 /// Activates this release's newest version in `cell`, and returns it. Every node of the cell must
 /// have that version, and so must control if it runs, because it reads the map. So must the running
-/// gateways and compute nodes of the cells that forward or move a database to `cell`.
+/// compute nodes of the cells that move a database to `cell`.
 pub async fn finish_upgrade(
     config: &RegionConfig,
     cell: &CellConfig,
@@ -30,14 +30,14 @@ pub async fn finish_upgrade(
         Vec::from_iter(status.nodes.iter().filter(is_required).filter_map(describe_obstacle));
     for source in config.cells.iter().filter(|source| source.name != cell.name) {
         let callers = status.nodes.iter().filter(|node| {
-            node.is_up && node.role != Role::Log && node.cell.as_ref() == Some(&source.name)
+            node.is_up && node.role == Role::Compute && node.cell.as_ref() == Some(&source.name)
         });
         let descriptions = Vec::from_iter(callers.filter_map(describe_obstacle));
         if !descriptions.is_empty()
             && let Some(name) = find_departure(config, source, &cell.name).await?
         {
             obstacles.push(format!(
-                "the old URL of database {name:?} leads here from {}, where {}",
+                "database {name:?} is moving here from {}, where {}",
                 source.name,
                 descriptions.join(", ")
             ));
@@ -57,8 +57,8 @@ pub async fn finish_upgrade(
     Ok(version)
 }
 
-/// Returns the name of a database that `source` forwards or moves to `destination`. A cell without a
-/// quorum does neither, and must not hold up the upgrade of another.
+/// Returns the name of a database that `source` moves to `destination`. A cell without a
+/// quorum moves none, and must not hold up the upgrade of another.
 async fn find_departure(
     config: &RegionConfig,
     source: &CellConfig,
@@ -68,10 +68,8 @@ async fn find_departure(
     else {
         return Ok(None);
     };
-    let forwards = map.moves.forwards.values().filter(|forward| forward.target.cell == destination);
     let moves =
         map.moves.list_active_moves().filter(|(_, outgoing)| outgoing.destination == destination);
-    let moving_entries = moves.filter_map(|(database, _)| map.databases.get(&database));
-    let mut entries = forwards.map(|forward| &forward.entry).chain(moving_entries);
+    let mut entries = moves.filter_map(|(database, _)| map.databases.get(&database));
     Ok(entries.next().map(|entry| entry.name.clone()))
 }

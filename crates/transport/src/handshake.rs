@@ -81,20 +81,30 @@ pub(crate) struct Preamble {
 }
 
 impl Preamble {
-    pub fn new(endpoint: &Endpoint, channel_index: u8) -> Self {
-        let versions = endpoint.active_version.get_accepted_range();
+    fn new(endpoint: &Endpoint, channel_index: u8) -> Self {
+        let versions = endpoint.active_version.get_accepted_range(channel_index);
         Self { channel_index, has_tls: endpoint.tls.is_some(), versions }
     }
 
-    /// Sends `self`, and returns the peer's channel index and the version that both will use.
-    pub async fn exchange(
-        self,
+    /// The acceptor's side. Its versions depend on the dialer's channel, whose index it returns.
+    pub async fn answer_dialer(
+        endpoint: &Endpoint,
         stream: &mut TcpStream,
-    ) -> Result<(u8, FormatVersion), HandshakeError> {
+    ) -> Result<u8, HandshakeError> {
+        let peer = Self::read_from(stream).await?;
+        let own = Self::new(endpoint, peer.channel_index);
+        own.write_to(stream).await?;
+        own.negotiate_version(&peer)?;
+        Ok(peer.channel_index)
+    }
+
+    async fn write_to(&self, stream: &mut TcpStream) -> io::Result<()> {
         let VersionRange { oldest, newest } = self.versions;
         let fields = [newest.0, oldest.0, self.channel_index, self.has_tls.into()];
-        stream.write_all(&[MAGIC, fields].concat()).await?;
+        stream.write_all(&[MAGIC, fields].concat()).await
+    }
 
+    async fn read_from(stream: &mut TcpStream) -> Result<Self, HandshakeError> {
         let mut bytes = [0; 8];
         stream.read_exact(&mut bytes).await?;
         let [magic @ .., newest, oldest, channel_index, has_tls] = bytes;
@@ -102,12 +112,13 @@ impl Preamble {
             return Err(HandshakeError::Magic);
         }
         let [oldest, newest] = [oldest, newest].map(FormatVersion);
-        let version = self.versions.negotiate(VersionRange { oldest, newest })?;
-        if has_tls != u8::from(self.has_tls) {
-            Err(HandshakeError::TlsMismatch)
-        } else {
-            Ok((channel_index, version))
-        }
+        Ok(Self { channel_index, has_tls: has_tls != 0, versions: VersionRange { oldest, newest } })
+    }
+
+    /// Returns the version that both sides will use.
+    fn negotiate_version(&self, peer: &Self) -> Result<FormatVersion, HandshakeError> {
+        let version = self.versions.negotiate(peer.versions)?;
+        if self.has_tls == peer.has_tls { Ok(version) } else { Err(HandshakeError::TlsMismatch) }
     }
 }
 
@@ -154,7 +165,9 @@ pub(crate) async fn dial(
     } else if channel == Channel::Session {
         socket::shorten_retransmission_timeout(&socket);
     }
-    let (_, version) = Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
+    let preamble = Preamble::new(endpoint, channel as u8);
+    preamble.write_to(&mut socket).await?;
+    let version = preamble.negotiate_version(&Preamble::read_from(&mut socket).await?)?;
     let mut stream = match &endpoint.tls {
         Some(tls) => Stream::new(tls.connect(&peer.name, socket).await?, version),
         None => Stream::new(socket, version),
@@ -197,7 +210,7 @@ pub(crate) async fn authenticate(
     if channel == Channel::Session {
         socket::shorten_retransmission_timeout(&socket);
     }
-    let versions = endpoint.active_version.get_accepted_range();
+    let versions = endpoint.active_version.get_accepted_range(channel as u8);
     let mut stream = match &endpoint.tls {
         Some(tls) => Stream::new(tls.get_acceptor().accept(socket).await?, versions.oldest),
         None => Stream::new(socket, versions.oldest),

@@ -145,6 +145,7 @@ impl Network {
     }
 
     /// Refuses the peers that lack `version` from now on, since they could not read what the cell stores.
+    /// [`Channel::Forward`] is exempt.
     pub fn require_format_version(&self, version: FormatVersion) {
         self.endpoint.active_version.raise(version);
     }
@@ -218,7 +219,7 @@ async fn accept_all(port: TcpListener, endpoint: Arc<Endpoint>, senders: SocketS
     let senders = Rc::new(senders);
     let permits = Arc::new(Semaphore::new(MAX_PENDING_CONNECTIONS));
     socket::serve_connections(port, permits, |socket| {
-        let dispatch = dispatch(socket, Preamble::new(&endpoint, 0), Rc::clone(&senders));
+        let dispatch = dispatch(socket, Arc::clone(&endpoint), Rc::clone(&senders));
         async { dispatch.await.unwrap_or_else(|error| debug!("refused a connection: {error}")) }
     })
     .await;
@@ -228,15 +229,15 @@ async fn accept_all(port: TcpListener, endpoint: Arc<Endpoint>, senders: SocketS
 /// answers an HTTP request itself.
 async fn dispatch(
     mut socket: TcpStream,
-    own_preamble: Preamble,
+    endpoint: Arc<Endpoint>,
     senders: Rc<SocketSenders>,
 ) -> Result<(), HandshakeError> {
     if timeout(HANDSHAKE_TIMEOUT, monitoring::is_http_request(&socket)).await?? {
         return Ok(timeout(HANDSHAKE_TIMEOUT, monitoring::answer_request(socket)).await??);
     }
     socket::configure_stream(&socket)?;
-    let (channel_index, _) =
-        timeout(HANDSHAKE_TIMEOUT, own_preamble.exchange(&mut socket)).await??;
+    let channel_index =
+        timeout(HANDSHAKE_TIMEOUT, Preamble::answer_dialer(&endpoint, &mut socket)).await??;
     if let Some(sender) = senders.get(usize::from(channel_index)) {
         // A full queue or a closed channel drops the socket, and the dialer retries.
         drop(sender.try_send(socket.into_std()?));

@@ -52,6 +52,10 @@ impl Stream {
         Self { socket: Box::new(socket), version }
     }
 
+    pub fn get_version(&self) -> FormatVersion {
+        self.version
+    }
+
     /// Makes the current thread's runtime collect the events of the socket. If the process is out of
     /// descriptors, the previous runtime continues to do so, which only adds latency.
     pub(crate) fn register_with_current_runtime(&mut self) {

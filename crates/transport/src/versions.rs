@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use celldb_protocol::FormatVersion;
 
+use crate::Channel;
+
 /// Makes a process act as a release that lacks the later versions, to rehearse an upgrade.
 pub const MAX_VERSION_VARIABLE: &str = "CELLDB_MAX_FORMAT_VERSION";
 
@@ -57,14 +59,27 @@ impl ActiveVersion {
         FormatVersion(self.0.load(Ordering::Relaxed)).max(FormatVersion::OLDEST)
     }
 
-    pub fn get_accepted_range(&self) -> VersionRange {
-        VersionRange { oldest: self.get_oldest_accepted(), newest: get_newest_format_version() }
+    /// A gateway that forwards a session reads nothing that this cell stores, and follows the upgrades
+    /// of its own cell. So the active version does not apply to [`Channel::Forward`].
+    pub fn get_accepted_range(&self, channel_index: u8) -> VersionRange {
+        let is_forward = channel_index == Channel::Forward as u8;
+        let oldest = if is_forward { FormatVersion::OLDEST } else { self.get_oldest_accepted() };
+        VersionRange { oldest, newest: get_newest_format_version() }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn active_version_applies_to_every_channel_but_forwarded_sessions() {
+        let active_version = ActiveVersion::default();
+        active_version.raise(FormatVersion::NEWEST);
+        let get_oldest = |channel| active_version.get_accepted_range(channel as u8).oldest;
+        assert_eq!(get_oldest(Channel::Forward), FormatVersion::OLDEST);
+        assert_eq!([Channel::Session, Channel::Map].map(get_oldest), [FormatVersion::NEWEST; 2]);
+    }
 
     #[test]
     fn negotiates_the_newest_common_version() {

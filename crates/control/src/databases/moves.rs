@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::CellConfig;
-use celldb_protocol::CellMap;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::moves::{DatabaseAddress, MoveChange};
+use celldb_protocol::{CellMap, FormatVersion};
 use celldb_transport::can_dial_cell;
 use futures_util::future::join_all;
 use tokio::sync::OnceCell;
@@ -50,13 +50,13 @@ impl Databases {
             if get_map()?.moves.find_active_move(database).is_none() {
                 let version = get_map()?.format_version;
                 let target = self.cells.iter().find(|other| other.config.name == destination);
-                ensure!(
-                    target
-                        .and_then(|cell| cell.get_map())
-                        .is_some_and(|map| map.format_version >= version),
-                    "{destination} has not activated format version {version}; run `celldb finish-upgrade`"
-                );
-                require_access(cell, destination_cell).await?;
+                let target_version = target.and_then(|cell| Some(cell.get_map()?.format_version));
+                let Some(target_version) = target_version.filter(|&other| other >= version) else {
+                    bail!(
+                        "{destination} has not activated format version {version}; run `celldb finish-upgrade`"
+                    );
+                };
+                require_access(cell, destination_cell, target_version).await?;
                 self.choose_cells(Some(destination), 1)?;
             }
             let change = MoveChange::Begin { database, destination: destination.to_owned() };
@@ -188,12 +188,27 @@ impl Databases {
     }
 }
 
-/// Fails if a running node of `source` could not copy a database or forward a session to `destination`.
-async fn require_access(source: &CellHandle, destination: &CellConfig) -> anyhow::Result<()> {
+/// Fails if a running node of `source` could not copy a database or forward a session to `destination`,
+/// whose active version is `version`.
+async fn require_access(
+    source: &CellHandle,
+    destination: &CellConfig,
+    version: FormatVersion,
+) -> anyhow::Result<()> {
     let nodes = join_all([Role::Gateway, Role::Compute].map(|role| source.query_nodes(role))).await;
     for (node, process) in nodes.into_iter().flatten() {
+        let Some(process) = process else { continue };
+        // Any compute node may have to finish the move. Forwarded sessions may have any version.
         ensure!(
-            process.is_none_or(|process| can_dial_cell(&process, node.role, destination)),
+            node.role != Role::Compute || process.newest_format_version >= version,
+            "{} has format version {}, and {} requires {version}; upgrade the compute nodes of {} first",
+            node.name,
+            process.newest_format_version,
+            destination.name,
+            source.config.name
+        );
+        ensure!(
+            can_dial_cell(&process, node.role, destination),
             "{} lacks the addresses or the secret of {}; restart the gateways and compute nodes \
              of {} with a configuration that has them",
             node.name,
