@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing every request for an unresponsive cell would fail the commands that now outlast a failover of its map.
 
-**Cost.** Control needs up to 4 s to notice. A creation in that time still goes to the failed cell.
+**The first 4 s.** The periodic refresh needs that long to notice, and creations still went to the failed cell meanwhile. Control now reads the map of each cell that it has chosen before it sends anything, and chooses again if that takes 2 s. Concurrent creations share the read. It costs one quorum read, and only if control has a choice.
 
 **Test.** `failed_cell_gets_no_new_database_and_leaves_permits_for_other_cells`.

@@ -17,9 +17,9 @@ use celldb_transport::{
     Channel, MapClient, MapClientError, MapSubscription, Network, SOLE_NODE_ID,
 };
 use futures_util::future::join_all;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit, watch};
 use tokio::task::spawn_local;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::status::{describe_rollback, query_role};
 
@@ -38,8 +38,10 @@ pub(crate) struct CellHandle {
     idle_client: Cell<Option<MapClient>>,
     /// Whether `subscription` has a map that was read by quorum since this process started.
     is_current: Cell<bool>,
-    /// Whether the last periodic refresh has failed, and none has succeeded since.
+    /// Whether the last probe has failed, and no refresh has succeeded since.
     is_unresponsive: watch::Sender<bool>,
+    /// When the last probe of [`confirm_response`](Self::confirm_response) began.
+    confirmation_time: Mutex<Option<Instant>>,
     /// For the requests that wait for an unresponsive cell. All cells share them.
     wait_permits: Rc<Semaphore>,
 }
@@ -65,6 +67,7 @@ impl CellHandle {
             idle_client: Cell::new(None),
             is_current: Cell::new(false),
             is_unresponsive: watch::Sender::new(false),
+            confirmation_time: Mutex::default(),
             wait_permits,
         });
         spawn_local(Rc::clone(&handle).follow_cell());
@@ -87,6 +90,24 @@ impl CellHandle {
 
     pub fn is_unresponsive(&self) -> bool {
         *self.is_unresponsive.borrow()
+    }
+
+    /// Returns once the cell has answered a request that began after this call, or is unresponsive.
+    /// Concurrent calls share a request.
+    pub async fn confirm_response(&self) {
+        let call_time = Instant::now();
+        let mut confirmation_time = self.confirmation_time.lock().await;
+        if !self.is_unresponsive() && confirmation_time.is_none_or(|time| time < call_time) {
+            let start_time = Instant::now();
+            self.probe_map().await;
+            *confirmation_time = Some(start_time);
+        }
+    }
+
+    async fn probe_map(&self) {
+        if !self.read_current_map(ROUTER_UPDATE_INTERVAL).await {
+            self.is_unresponsive.send_replace(true);
+        }
     }
 
     /// Fails if the cell is unresponsive, and too many requests wait for such cells. Otherwise those
@@ -173,10 +194,7 @@ impl CellHandle {
         loop {
             self.update_routers().await;
             // Only a quorum read shows that the version of the map has gone back.
-            let refresh = self.read_current_map(ROUTER_UPDATE_INTERVAL);
-            if !tokio::join!(sleep(ROUTER_UPDATE_INTERVAL), refresh).1 {
-                self.is_unresponsive.send_replace(true);
-            }
+            tokio::join!(sleep(ROUTER_UPDATE_INTERVAL), self.probe_map());
         }
     }
 
@@ -206,13 +224,11 @@ impl CellHandle {
             let names = databases.map(|(_, entry)| entry.name.clone()).collect();
             let moved_names =
                 map.moves.forwards.values().map(|forward| forward.entry.name.clone()).collect();
-            drop(
-                send(RouterMessage::Update {
-                    cell,
-                    routes: CellRoutes { version, names, moved_names },
-                })
-                .await,
-            );
+            let lsn_offsets = (map.moves.lsn_offsets.iter())
+                .filter_map(|(id, &offset)| Some((map.databases.get(id)?.name.clone(), offset)))
+                .collect();
+            let routes = CellRoutes { version, names, moved_names, lsn_offsets };
+            drop(send(RouterMessage::Update { cell, routes }).await);
         }
     }
 

@@ -1,10 +1,11 @@
 //! The routing tables that control pushes to routers (the `Control` channel).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::CellIncarnation;
+use crate::version::Since;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RouterMessage {
@@ -42,4 +43,8 @@ pub struct CellRoutes {
     pub names: BTreeSet<String>,
     /// The databases that have left. The cell forwards their clients, so it is the second choice.
     pub moved_names: BTreeSet<String>,
+    /// The [LSN offsets](crate::moves::MovedTo::lsn_offset) of those of `names` that a move has brought
+    /// to the cell. If an outdated table has the name too, the higher offset marks the current cell.
+    #[serde(with = "Since::<8>")]
+    pub lsn_offsets: BTreeMap<String, u64>,
 }

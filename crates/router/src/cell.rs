@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use celldb_config::{CellConfig, RegionConfig, RouterConfig};
 use celldb_event_loop::spawn_event_loop;
 use celldb_postgres_wire::startup::StartupPacket;
-use celldb_postgres_wire::{Reader, split_frame};
+use celldb_postgres_wire::{Reader, list_frames, split_frame};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use celldb_transport::{
     ClientTls, GatewayMonitor, TlsContext, bind_listener, configure_client_socket,
@@ -33,22 +33,32 @@ use crate::stream::{
 /// The process id and the secret with which a client cancels its session's query.
 type CancelKey = (i32, i32);
 
-/// A client of the shared port.
-pub(crate) struct RoutedClient {
-    pub client: StartedClient,
-    pub is_cancellation: bool,
-    pub permit: OwnedSemaphorePermit,
-    pub arrival_time: Instant,
+/// Fits all messages of a login.
+const LOGIN_BUFFER_BYTES: usize = 2 << 10;
+
+/// The part of a cell's descriptors that a client of the shared port holds.
+pub(crate) enum Admission {
+    Login(OwnedSemaphorePermit),
+    Cancellation(OwnedSemaphorePermit),
+    /// A CancelRequest that needs one of [`Relay::cancellation_permits`] before it is relayed.
+    WaitingCancellation(OwnedSemaphorePermit),
 }
 
-/// The main thread's handle on a cell's thread.
+/// A client of the shared port.
+struct RoutedClient {
+    client: StartedClient,
+    admission: Admission,
+    arrival_time: Instant,
+}
+
+/// The main thread's handle on a cell's thread. No method waits, so a cell cannot delay that thread.
 pub(crate) struct CellProxy {
-    /// Bounded by `permits`.
+    /// Bounded by the permits below.
     clients: mpsc::UnboundedSender<RoutedClient>,
     /// One per connection, on either port.
     permits: Arc<Semaphore>,
-    /// One per CancelRequest of the shared port.
-    cancellation_permits: Arc<Semaphore>,
+    /// One per CancelRequest of the shared port for which `permits` has no room.
+    waiting_cancellation_permits: Arc<Semaphore>,
     sessions: Arc<Sessions>,
 }
 
@@ -60,6 +70,7 @@ struct Relay {
     gateways: Gateways,
     client_tls: Option<ClientTls>,
     sessions: Arc<Sessions>,
+    cancellation_permits: Semaphore,
     connection_gauge: metrics::Gauge,
 }
 
@@ -79,17 +90,24 @@ impl CellProxy {
         let proxy = Self {
             clients,
             permits: Arc::new(Semaphore::new(limits.relayed_count)),
-            cancellation_permits: Arc::new(Semaphore::new(limits.cancellation_count)),
+            waiting_cancellation_permits: Semaphore::new(limits.waiting_cancellation_count).into(),
             sessions: Arc::default(),
         };
         let (permits, sessions) = (Arc::clone(&proxy.permits), Arc::clone(&proxy.sessions));
         let spare_permits = Arc::new(Semaphore::new(limits.cancellation_count));
+        let cancellation_permits = Semaphore::new(limits.cancellation_count);
         let connection_gauge =
             metrics::gauge!("celldb_router_connections", "cell" => cell.name.clone());
         spawn_event_loop(&cell.name, async move || {
             celldb_transport::watch_event_loop();
             let gateways = Gateways { monitor: GatewayMonitor::start(&cell_config, &zone), tls };
-            let relay = Rc::new(Relay { gateways, client_tls, sessions, connection_gauge });
+            let relay = Rc::new(Relay {
+                gateways,
+                client_tls,
+                sessions,
+                cancellation_permits,
+                connection_gauge,
+            });
             if let Some(listener) = listener {
                 spawn_local(Rc::clone(&relay).serve_cell_port(listener, permits, spare_permits));
             }
@@ -102,17 +120,22 @@ impl CellProxy {
         self.sessions.lock().contains(&key)
     }
 
-    pub fn reserve_connection(&self) -> SqlResult<OwnedSemaphorePermit> {
-        Arc::clone(&self.permits).try_acquire_owned().map_err(|_| create_limit_error())
+    pub fn reserve_connection(&self) -> SqlResult<Admission> {
+        let permit = Arc::clone(&self.permits).try_acquire_owned();
+        permit.map(Admission::Login).map_err(|_| create_limit_error())
     }
 
-    pub async fn reserve_cancellation(&self) -> OwnedSemaphorePermit {
-        let permit = Arc::clone(&self.cancellation_permits).acquire_owned().await;
-        permit.expect("the semaphore is never closed")
+    pub fn reserve_cancellation(&self) -> Option<Admission> {
+        let acquire_permit =
+            |permits: &Arc<Semaphore>| Arc::clone(permits).try_acquire_owned().ok();
+        acquire_permit(&self.permits).map(Admission::Cancellation).or_else(|| {
+            acquire_permit(&self.waiting_cancellation_permits).map(Admission::WaitingCancellation)
+        })
     }
 
     /// Hands `client` to the cell's thread.
-    pub fn submit_client(&self, client: RoutedClient) -> io::Result<()> {
+    pub fn submit_client(&self, client: StartedClient, admission: Admission) -> io::Result<()> {
+        let client = RoutedClient { client, admission, arrival_time: Instant::now() };
         self.clients.send(client).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }
@@ -162,7 +185,8 @@ impl Relay {
     ) {
         let pacer = ConnectionPacer::default();
         while let Some(mut client) = clients.recv().await {
-            let has_turn = client.is_cancellation || pacer.wait_for_turn(client.arrival_time).await;
+            let has_turn = !matches!(client.admission, Admission::Login(_))
+                || pacer.wait_for_turn(client.arrival_time).await;
             match adopt_stream(&mut client.client.stream) {
                 Ok(()) if has_turn => drop(spawn_local(Rc::clone(&self).relay_routed(client))),
                 Ok(()) => drop(spawn_local(refuse_late_client(client))),
@@ -180,8 +204,19 @@ impl Relay {
     }
 
     async fn relay_routed(self: Rc<Self>, client: RoutedClient) {
-        let RoutedClient { client, permit: _permit, .. } = client;
-        self.relay_started(client).await;
+        let RoutedClient { client, admission, .. } = client;
+        match admission {
+            Admission::Login(_permit) | Admission::Cancellation(_permit) => {
+                self.relay_started(client).await;
+            }
+            Admission::WaitingCancellation(waiting_permit) => {
+                let permit = timeout(STARTUP_TIMEOUT, self.cancellation_permits.acquire()).await;
+                if permit.is_ok() {
+                    drop(waiting_permit);
+                    self.relay_started(client).await;
+                }
+            }
+        }
     }
 
     async fn relay_started(
@@ -229,22 +264,24 @@ fn create_limit_error() -> SqlError {
 }
 
 async fn refuse_late_client(client: RoutedClient) {
-    let RoutedClient { client: StartedClient { mut stream, .. }, permit: _permit, .. } = client;
+    let RoutedClient { client: StartedClient { mut stream, .. }, admission: _admission, .. } =
+        client;
     let error = sql_error!(TOO_MANY_CONNECTIONS, "too many clients are connecting to this cell");
     timeout(LINGER_TIMEOUT, refuse_client(stream.as_mut(), &error)).await.ok();
 }
 
 /// Relays the authentication exchange until the gateway sends the session's key. Registers the key
 /// in `sessions` and `cancel_key` before the client can use it.
+///
+/// Each write to `client` has whole messages, because PgBouncer rejects a partial one in a login.
 async fn relay_authentication(
     client: &mut Stream,
     server: &mut Stream,
     sessions: &Sessions,
     cancel_key: &mut Option<CancelKey>,
 ) -> io::Result<()> {
-    let (mut request, mut responses) = (Vec::new(), Vec::new());
-    while cancel_key.is_none() {
-        let relayed_length = responses.len();
+    let (mut request, mut responses) = (Vec::new(), Vec::with_capacity(LOGIN_BUFFER_BYTES));
+    while cancel_key.is_none() || !responses.is_empty() {
         let length = tokio::select! {
             result = client.read_buf(&mut request) => result?,
             result = server.read_buf(&mut responses) => result?,
@@ -254,22 +291,93 @@ async fn relay_authentication(
             client.shutdown().await?;
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        *cancel_key = find_cancel_key(&responses);
+        split_frame(&responses).map_err(io::Error::other)?;
+        *cancel_key = cancel_key.or_else(|| find_cancel_key(&responses));
         sessions.lock().extend(*cancel_key);
         write_bytes(server, &request).await?;
-        write_bytes(client, &responses[relayed_length..]).await?;
+        let whole_length = list_frames(&responses).map(|frame| frame.get_encoded_length()).sum();
+        write_bytes(client, &responses[..whole_length]).await?;
+        responses.drain(..whole_length);
         request.clear();
     }
     Ok(())
 }
 
-fn find_cancel_key(mut responses: &[u8]) -> Option<CancelKey> {
-    loop {
-        let frame = split_frame(responses).ok()??;
-        if frame.tag == b'K' {
-            let mut reader = Reader::new(frame.body);
-            return Some((reader.read_i32().ok()?, reader.read_i32().ok()?));
+fn find_cancel_key(responses: &[u8]) -> Option<CancelKey> {
+    let mut reader = Reader::new(list_frames(responses).find(|frame| frame.tag == b'K')?.body);
+    Some((reader.read_i32().ok()?, reader.read_i32().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::Pin;
+    use std::task::{Context, Poll};
+
+    use celldb_postgres_wire::backend::{write_backend_key, write_parameter_status};
+    use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+    use super::*;
+    use crate::stream::ByteStream;
+
+    /// Returns one of `chunks` per read, and sends each write to `writes`.
+    struct ScriptedStream {
+        chunks: std::vec::IntoIter<Vec<u8>>,
+        writes: std::sync::mpsc::Sender<Vec<u8>>,
+    }
+
+    impl AsyncRead for ScriptedStream {
+        fn poll_read(
+            mut self: Pin<&mut Self>,
+            _: &mut Context,
+            buffer: &mut ReadBuf,
+        ) -> Poll<io::Result<()>> {
+            let Some(chunk) = self.chunks.next() else { return Poll::Pending };
+            buffer.put_slice(&chunk);
+            Poll::Ready(Ok(()))
         }
-        responses = &responses[frame.get_encoded_length()..];
+    }
+
+    impl AsyncWrite for ScriptedStream {
+        fn poll_write(
+            self: Pin<&mut Self>,
+            _: &mut Context,
+            bytes: &[u8],
+        ) -> Poll<io::Result<usize>> {
+            self.writes.send(bytes.to_vec()).unwrap();
+            Poll::Ready(Ok(bytes.len()))
+        }
+
+        fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    impl ByteStream for ScriptedStream {
+        fn get_socket(&mut self) -> &mut TcpStream {
+            unreachable!("a login needs no socket")
+        }
+    }
+
+    #[tokio::test]
+    async fn relays_only_whole_messages_of_login() {
+        let mut messages = [Vec::new(), Vec::new(), Vec::new()];
+        write_parameter_status(&mut messages[0], "first", "value");
+        write_backend_key(&mut messages[1], 1, 2);
+        write_parameter_status(&mut messages[2], "last", "value");
+        let (sender, writes) = std::sync::mpsc::channel();
+        let create_stream = |bytes: Vec<u8>| -> Stream {
+            let chunks = Vec::from_iter(bytes.chunks(7).map(<[u8]>::to_vec)).into_iter();
+            Box::new(ScriptedStream { chunks, writes: sender.clone() })
+        };
+        let (mut client, mut server) =
+            (create_stream(Vec::new()), create_stream(messages.concat()));
+        let (sessions, mut cancel_key) = (Sessions::default(), None);
+        relay_authentication(&mut client, &mut server, &sessions, &mut cancel_key).await.unwrap();
+        assert_eq!(Vec::from_iter(writes.try_iter()), messages);
+        assert_eq!(cancel_key, Some((1, 2)));
     }
 }

@@ -17,6 +17,8 @@ pub(crate) struct ConnectionLimits {
     pub relayed_count: usize,
     /// Further connections of each cell and port, which may only cancel a statement.
     pub cancellation_count: usize,
+    /// CancelRequests of each cell that wait on the shared port for one of those connections.
+    pub waiting_cancellation_count: usize,
 }
 
 impl ConnectionLimits {
@@ -33,6 +35,7 @@ impl ConnectionLimits {
             pending_count,
             relayed_count: (descriptor_count - 4 * pending_count) / 2 / cell_count,
             cancellation_count: (pending_count / 8 / cell_count).max(1),
+            waiting_cancellation_count: (pending_count / 2 / cell_count).max(1),
         }
     }
 }

@@ -13,9 +13,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use crate::cell::{CellProxy, RoutedClient};
+use crate::cell::CellProxy;
 use crate::startup::{REFUSAL_DELAY, STARTUP_TIMEOUT, receive_startup};
 use crate::stream::{Stream, refuse_client};
 use crate::table::RoutingTable;
@@ -61,10 +61,10 @@ impl SharedPort {
             .await;
     }
 
+    /// Holds one of `pending_permits`, which all cells share, and so must wait only for the client.
     async fn route_client(&self, socket: TcpStream, slot: LoginSlot) -> io::Result<()> {
         let (packet, mut client) = receive_startup(socket, self.tls.as_ref()).await?;
         drop(slot);
-        let is_cancellation = matches!(packet, StartupPacket::CancelRequest { .. });
         let cell = match packet {
             StartupPacket::Startup(_) if self.is_tls_required && client.identity.is_none() => {
                 Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "the router requires TLS"))
@@ -74,10 +74,11 @@ impl SharedPort {
             }
             StartupPacket::CancelRequest { process_id, secret } => {
                 // As in PostgreSQL, a request with an unknown key gets no answer.
-                let index =
-                    self.cells.iter().position(|cell| cell.has_session((process_id, secret)));
-                let Some(index) = index else { return client.stream.shutdown().await };
-                Ok(index)
+                let cell = self.cells.iter().find(|cell| cell.has_session((process_id, secret)));
+                return match cell.and_then(|cell| Some((cell, cell.reserve_cancellation()?))) {
+                    Some((cell, admission)) => cell.submit_client(client, admission),
+                    None => client.stream.shutdown().await,
+                };
             }
             StartupPacket::ProxyRequest(_) => Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
@@ -87,15 +88,9 @@ impl SharedPort {
                 Err(sql_error!(PROTOCOL_VIOLATION, "the connection is already encrypted"))
             }
         };
-        let result = match cell.map(|index| &self.cells[index]) {
-            Ok(cell) if is_cancellation => Ok((cell, cell.reserve_cancellation().await)),
-            cell => cell.and_then(|cell| Ok((cell, cell.reserve_connection()?))),
-        };
-        match result {
-            Ok((cell, permit)) => {
-                let arrival_time = Instant::now();
-                cell.submit_client(RoutedClient { client, permit, arrival_time, is_cancellation })
-            }
+        let cell = cell.map(|index| &self.cells[index]);
+        match cell.and_then(|cell| Ok((cell, cell.reserve_connection()?))) {
+            Ok((cell, admission)) => cell.submit_client(client, admission),
             Err(error) => self.refuse_slowly(client.stream, error).await,
         }
     }

@@ -1,6 +1,8 @@
-//! The table from database names to cells, with one file per cell.
+//! The table from database names to cells, with files for each cell.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,6 +14,9 @@ use celldb_sql_types::{SqlResult, sql_error};
 use tokio::task::spawn_blocking;
 
 const FORMAT_VERSION: u8 = 3;
+/// The LSN offsets have a file of their own, so that earlier releases can still read the table.
+const OFFSETS_EXTENSION: &str = "offsets";
+const OFFSETS_FORMAT_VERSION: u8 = 1;
 
 pub(crate) struct RoutingTable {
     /// In the order of the configuration's cells.
@@ -30,10 +35,11 @@ impl RoutingTable {
     pub fn load<'a>(directory: &Path, cell_names: impl Iterator<Item = &'a str>) -> Self {
         let load_cell = |name: &str| {
             let path = directory.join(format!("{name}.routes"));
-            let routes = read_routes(&path).unwrap_or_else(|error| {
+            let mut routes = read_routes(&path).unwrap_or_else(|error| {
                 tracing::warn!("ignoring {}: {error:#}", path.display());
                 CellRoutes::default()
             });
+            routes.lsn_offsets = read_lsn_offsets(&path).unwrap_or_default();
             CellEntry { name: name.to_owned(), path, routes: routes.into() }
         };
         Self { cells: cell_names.map(load_cell).collect() }
@@ -41,11 +47,12 @@ impl RoutingTable {
 
     /// Returns the index of the cell that has the database `name`.
     pub fn find_cell(&self, name: &str) -> SqlResult<usize> {
-        let find = |has_name: fn(&CellRoutes, &str) -> bool| {
-            self.cells.iter().position(|cell| has_name(&cell.routes.borrow(), name))
-        };
-        let index = find(|routes, name| routes.names.contains(name))
-            .or_else(|| find(|routes, name| routes.moved_names.contains(name)));
+        let list_routes = || self.cells.iter().map(|cell| cell.routes.borrow());
+        let index = (list_routes().enumerate())
+            .filter(|(_, routes)| routes.names.contains(name))
+            .min_by_key(|(_, routes)| Reverse(routes.lsn_offsets.get(name).copied()))
+            .map(|(index, _)| index)
+            .or_else(|| list_routes().position(|routes| routes.moved_names.contains(name)));
         index.ok_or_else(|| {
             match self
                 .cells
@@ -89,13 +96,27 @@ fn read_routes(path: &Path) -> anyhow::Result<CellRoutes> {
     let ((map_version, names), moved_names) = match content.first() {
         Some(1) => (decode_sealed(1, &content)?, [].into()),
         Some(2) => decode_sealed(2, &content)?,
-        _ => return Ok(decode_sealed(FORMAT_VERSION, &content)?),
+        _ => {
+            let (version, names, moved_names) = decode_sealed(FORMAT_VERSION, &content)?;
+            return Ok(CellRoutes { version, names, moved_names, ..CellRoutes::default() });
+        }
     };
-    Ok(CellRoutes { version: RoutesVersion { incarnation: None, map_version }, names, moved_names })
+    let version = RoutesVersion { incarnation: None, map_version };
+    Ok(CellRoutes { version, names, moved_names, ..CellRoutes::default() })
+}
+
+fn read_lsn_offsets(routes_path: &Path) -> Option<BTreeMap<String, u64>> {
+    let content = fs::read(routes_path.with_extension(OFFSETS_EXTENSION)).ok()?;
+    decode_sealed(OFFSETS_FORMAT_VERSION, &content).ok()
 }
 
 fn write_routes(path: &Path, routes: &CellRoutes) -> io::Result<()> {
-    write_private_file(path, &encode_sealed(FORMAT_VERSION, routes))
+    let CellRoutes { version, names, moved_names, lsn_offsets } = routes;
+    if read_lsn_offsets(path).unwrap_or_default() != *lsn_offsets {
+        let content = encode_sealed(OFFSETS_FORMAT_VERSION, lsn_offsets);
+        write_private_file(&path.with_extension(OFFSETS_EXTENSION), &content)?;
+    }
+    write_private_file(path, &encode_sealed(FORMAT_VERSION, &(version, names, moved_names)))
 }
 
 #[cfg(test)]
@@ -133,6 +154,19 @@ mod tests {
             .await
             .unwrap();
         assert_eq!(["shop", "bank"].map(|name| table.find_cell(name).ok()), [Some(1), Some(0)]);
+    }
+
+    #[tokio::test]
+    async fn prefers_latest_arrival_to_outdated_tables_across_restart() {
+        let (directory, cells) = (tempfile::tempdir().unwrap(), ["cell1", "cell2", "cell3"]);
+        let load_table = || RoutingTable::load(directory.path(), cells.into_iter());
+        let table = load_table();
+        for (cell, lsn_offset) in cells.into_iter().zip([None, Some(70), Some(40)]) {
+            let lsn_offsets = lsn_offset.iter().map(|&offset| ("shop".into(), offset)).collect();
+            let routes = CellRoutes { lsn_offsets, ..build_routes(1, "shop") };
+            table.update_routes(cell, routes).await.unwrap();
+        }
+        assert_eq!([table, load_table()].map(|table| table.find_cell("shop").ok()), [Some(1); 2]);
     }
 
     #[tokio::test]

@@ -174,6 +174,8 @@ async fn failed_cell_gets_no_new_database_and_leaves_permits_for_other_cells() {
     region.create_database("--cell cell2 shop").await;
     let log_nodes = region.get_config().cells[1].list_nodes(Role::Log);
     log_nodes.for_each(|node| region.region.kill_node(&node.name).unwrap());
+    region.create_database("early").await;
+    region.run("db delete early").await.unwrap();
 
     let repeat_deletion = async |_| {
         loop {

@@ -124,10 +124,21 @@ impl Databases {
         visibility: Visibility,
     ) -> anyhow::Result<()> {
         self.refresh_stopped_cells().await;
-        self.claim_term().await?;
-        // Nothing yields until the names are pending and the terms have been read.
-        self.check_new_names(names)?;
-        let cell_indexes = self.choose_cells(cell_name, names.len())?;
+        let has_choice = cell_name.is_none() && self.cells.len() > 1;
+        let mut probed_indexes = BTreeSet::new();
+        let cell_indexes = loop {
+            self.claim_term().await?;
+            // In the last round, nothing yields until the names are pending and the terms have been read.
+            self.check_new_names(names)?;
+            let cell_indexes = self.choose_cells(cell_name, names.len())?;
+            // A creation that was sent to a failed cell cannot be repeated in another.
+            let new_indexes = &BTreeSet::from_iter(cell_indexes.iter().copied()) - &probed_indexes;
+            if !has_choice || new_indexes.is_empty() {
+                break cell_indexes;
+            }
+            join_all(new_indexes.iter().map(|&index| self.cells[index].confirm_response())).await;
+            probed_indexes.extend(new_indexes);
+        };
         let cells = BTreeSet::from_iter(&cell_indexes).into_iter().map(|&index| &self.cells[index]);
         let _permits = cells.map(|cell| cell.admit_wait()).collect::<Result<Vec<_>, _>>()?;
         self.pending_names.borrow_mut().extend(names.iter().cloned().zip(cell_indexes.clone()));
