@@ -45,7 +45,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
 
-use crate::forwarding::{Forwarder, serve_forwarded_stream};
+use crate::forwarding::{Forwarder, SenderMonitor, serve_forwarded_stream};
 use crate::gateway::Gateway;
 use crate::listener::ClientPort;
 use crate::multiplexer::MultiplexerOptions;
@@ -114,9 +114,9 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let socket_limit = compute_socket_limit(cell);
     let is_tls_required = config.security.is_client_tls_required();
     let clients = client_port.serve_clients(Rc::clone(&gateway), socket_limit, is_tls_required);
-    let forward_gateway = Rc::clone(&gateway);
+    let (forward_gateway, senders) = (Rc::clone(&gateway), Rc::<SenderMonitor>::default());
     spawn_local(network.clone().serve_streams(socket_limit, move |stream| {
-        serve_forwarded_stream(Rc::clone(&forward_gateway), stream)
+        serve_forwarded_stream(Rc::clone(&forward_gateway), Rc::clone(&senders), stream)
     }));
 
     let mut termination = signal(SignalKind::terminate())?;

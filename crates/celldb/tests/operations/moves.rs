@@ -776,6 +776,29 @@ async fn bounds_forwarded_connections_and_closes_those_to_dark_gateway() {
 }
 
 #[tokio::test]
+async fn releases_locks_of_frozen_forwarding_gateway_and_keeps_its_idle_session() {
+    let region = TestRegion::start(2).await;
+    let gateway = region.list_cell_nodes("cell1", Role::Gateway).next().unwrap();
+    let address = gateway.client_address.as_ref().unwrap();
+    let old_url = replace_hosts(&region.create_database("--cell cell1 shop").await, address);
+    let url = region.move_database("shop", "cell2").await;
+    write_value(&url, 1).await;
+    let (holder, idle_client) =
+        (connect(&old_url).await.unwrap(), connect(&old_url).await.unwrap());
+    holder.batch_execute("BEGIN; SELECT value FROM item FOR UPDATE").await.unwrap();
+
+    region.region.freeze_node(&gateway.name).unwrap();
+    wait_until("the row lock is free", async || {
+        let Ok(client) = connect(&url).await else { return false };
+        client.batch_execute("SELECT value FROM item FOR UPDATE NOWAIT").await.is_ok()
+    })
+    .await;
+    region.region.resume_node(&gateway.name).unwrap();
+    assert!(holder.batch_execute("COMMIT").await.is_err());
+    idle_client.batch_execute("SELECT 1").await.unwrap();
+}
+
+#[tokio::test]
 async fn refuses_move_to_full_cell() {
     let region = TestRegion::start_with(2, |config, _| {
         config.cells[1].settings.max_client_connections = 50;

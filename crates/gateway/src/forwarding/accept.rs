@@ -1,6 +1,6 @@
 //! The side of the new cell: accepts a session, and serves its stream like a client.
 
-use std::io;
+use std::future::pending;
 use std::rc::Rc;
 use std::time::SystemTime;
 
@@ -11,47 +11,79 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState};
 use celldb_transport::{Stream, read_message, write_message};
 use tokio::time::timeout;
 
+use super::liveness::{MonitoredSender, SenderMonitor};
 use super::{ForwardRequest, Offer, OfferReply};
 use crate::connection::Connection;
 use crate::gateway::Gateway;
 use crate::stream::ClientStream;
 
 /// Serves a stream that a gateway of another cell has opened.
-pub async fn serve_forwarded_stream(gateway: Rc<Gateway>, mut stream: Stream) {
-    let acceptance = Box::pin(timeout(HOLD_TIMEOUT, accept_offer(&gateway, &mut stream))).await;
-    if let Ok(Ok(Some((connection, request_length)))) = acceptance {
-        connection.serve_imported_session(ClientStream::new(stream), request_length).await;
+pub async fn serve_forwarded_stream(
+    gateway: Rc<Gateway>,
+    senders: Rc<SenderMonitor>,
+    mut stream: Stream,
+) {
+    match Box::pin(timeout(HOLD_TIMEOUT, read_message(&mut stream))).await {
+        Ok(Ok(ForwardRequest::Offer(offer))) => {
+            let sender = offer.sender.map(|id| senders.watch_sender(id));
+            serve_offer(&gateway, offer, sender.as_deref(), stream).await;
+        }
+        Ok(Ok(ForwardRequest::Cancel(key))) => {
+            Box::pin(timeout(HOLD_TIMEOUT, gateway.cancel_current_request(key))).await.ok();
+        }
+        Ok(Ok(ForwardRequest::Depart(key))) => gateway.begin_departure(key),
+        Ok(Ok(ForwardRequest::Heartbeats(id))) => {
+            senders.watch_sender(id).receive_heartbeats(&mut stream).await;
+        }
+        Ok(Err(_)) | Err(_) => {}
     }
 }
 
-/// Returns an accepted session, and the length of its request in flight.
-async fn accept_offer<'a>(
-    gateway: &'a Rc<Gateway>,
-    stream: &mut Stream,
-) -> io::Result<Option<(Connection<'a>, usize)>> {
-    let offer = match read_message(stream).await? {
-        ForwardRequest::Offer(offer) => *offer,
-        ForwardRequest::Cancel(key) => {
-            gateway.cancel_current_request(key).await;
-            return Ok(None);
-        }
-        ForwardRequest::Depart(key) => {
-            gateway.begin_departure(key);
-            return Ok(None);
+/// Closes the session if it blocks others while its `sender` is silent, as an owner does to the
+/// sessions of a silent gateway.
+async fn serve_offer(
+    gateway: &Gateway,
+    offer: Box<Offer>,
+    sender: Option<&MonitoredSender>,
+    mut stream: Stream,
+) {
+    let request_length = offer.session.request_length;
+    let acceptance = Box::pin(timeout(HOLD_TIMEOUT, accept_offer(gateway, offer, &mut stream)));
+    let Ok(Some(connection)) = acceptance.await else { return };
+    let id = connection.registration.id;
+    let wait_for_blocking_silence = async {
+        let Some(sender) = sender else { return pending().await };
+        loop {
+            sender.wait_for_silence().await;
+            if gateway.update_multiplexer(|multiplexer| multiplexer.may_block_others(id)) {
+                return tracing::warn!("closing a session whose forwarding gateway is silent");
+            }
         }
     };
-    let (request_length, is_in_doubt) = (offer.session.request_length, offer.session.is_in_doubt());
-    let connection = register_offer(gateway, offer).await;
+    tokio::select! {
+        biased;
+        () = connection.serve_imported_session(ClientStream::new(stream), request_length) => {}
+        () = wait_for_blocking_silence => {}
+    }
+}
+
+async fn accept_offer<'a>(
+    gateway: &'a Gateway,
+    offer: Box<Offer>,
+    stream: &mut Stream,
+) -> Option<Connection<'a>> {
+    let is_in_doubt = offer.session.is_in_doubt();
+    let connection = register_offer(gateway, *offer).await;
     let reply = match &connection {
         Ok(connection) => OfferReply::Accepted(connection.registration.cancel_key),
         Err(error) => create_refusal(error.clone(), is_in_doubt),
     };
-    write_message(stream, &reply).await?;
-    Ok(connection.ok().map(|connection| (connection, request_length)))
+    write_message(stream, &reply).await.ok()?;
+    connection.ok()
 }
 
 async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection<'_>> {
-    let Offer { database, salt, mut session } = offer;
+    let Offer { database, salt, mut session, .. } = offer;
     // The sender tries another gateway for a session that is not new.
     if !session.is_new() {
         gateway.update_multiplexer(|multiplexer| multiplexer.check_not_stopping())?;

@@ -5,14 +5,18 @@
 //! restores the session, and looks for the request's receipt, which has moved with the pages.
 
 mod accept;
+mod liveness;
 mod offer;
+mod offer_permits;
 
 use bytes::Bytes;
-use celldb_protocol::DatabaseId;
 use celldb_protocol::session::CancelKey;
+use celldb_protocol::{DatabaseId, Since};
 use serde::{Deserialize, Serialize};
 
 pub use self::accept::serve_forwarded_stream;
+use self::liveness::SenderId;
+pub use self::liveness::SenderMonitor;
 pub use self::offer::Forwarder;
 use crate::multiplexer::ExportedSession;
 
@@ -26,6 +30,8 @@ enum ForwardRequest {
     /// The sender is stopping, so the session should end between two transactions. A gateway of an
     /// earlier release closes the stream.
     Depart(CancelKey),
+    /// Each later byte of the stream is a heartbeat, which the receiver echoes.
+    Heartbeats(SenderId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +40,9 @@ struct Offer {
     /// The salt of the password with which a new session has authenticated.
     salt: Option<[u8; 16]>,
     session: ExportedSession,
+    /// `None` if the sender has no heartbeats.
+    #[serde(with = "Since::<8>")]
+    sender: Option<SenderId>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -20,9 +20,11 @@ use celldb_transport::{
     write_message,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::liveness::{HeartbeatSender, SenderId};
+use super::offer_permits::{OfferPermits, Urgency};
 use super::{ForwardRequest, Offer, OfferReply};
 use crate::gateway::Registration;
 use crate::mailbox::Mailbox;
@@ -31,6 +33,8 @@ use crate::stream::{ClientStream, ConnectionEnd};
 
 /// Longer than the other gateway's wait for its map.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a new session waits for one of the [`OfferPermits`].
+const LOGIN_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 const OFFER_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A database's throttle counts each chunk as a request, so it also bounds the bytes per turn.
 const CHUNK_BYTES: usize = 8 << 10;
@@ -41,8 +45,11 @@ const FORWARDED_SHARE_DIVISOR: u32 = 4;
 pub struct Forwarder {
     config: Arc<RegionConfig>,
     node_name: String,
+    sender_id: SenderId,
     /// The cells to which this gateway has forwarded a session, by name.
     cells: RefCell<HashMap<String, Vec<Rc<RemoteCell>>>>,
+    /// By the name of the cell.
+    offer_permits: RefCell<HashMap<String, Rc<OfferPermits>>>,
     /// A session from before the move takes one if there is any, and needs none.
     session_permits: Semaphore,
     max_session_count: usize,
@@ -55,6 +62,7 @@ struct RemoteCell {
     success_time: Cell<Option<Instant>>,
     network: Network,
     gateways: Rc<GatewayMonitor>,
+    heartbeats: HeartbeatSender,
 }
 
 /// A session that a gateway of another cell has accepted.
@@ -72,7 +80,9 @@ impl Forwarder {
         Self {
             config,
             node_name: node_name.to_owned(),
+            sender_id: SenderId::generate_id(),
             cells: RefCell::default(),
+            offer_permits: RefCell::default(),
             session_permits: Semaphore::new(max_session_count),
             max_session_count,
         }
@@ -107,11 +117,28 @@ impl Forwarder {
             forward.target.database,
             credential.map(|credential| credential.current.verifier.salt),
         );
+        let permits =
+            Rc::clone(self.offer_permits.borrow_mut().entry(forward.target.cell).or_default());
+        let urgency = Urgency::from_session(&session, !client.get_input().is_empty());
+        let mut idle_permit = None;
+        if urgency == Urgency::Idle {
+            tokio::select! {
+                biased;
+                permit = permits.acquire_permit(urgency) => idle_permit = Some(permit),
+                result = client.read_input() => result?,
+            }
+        }
+        let offer = Offer { database, salt, session, sender: Some(self.sender_id) };
         let RemoteSession { cell, gateway, stream, cancel_key } =
-            match offer_session(&versions, Offer { database, salt, session }).await {
+            match offer_session(&versions, offer, &permits, idle_permit).await {
                 Ok(remote_session) => remote_session,
                 Err(error) => return Ok(error),
             };
+        let _heartbeats = cell.heartbeats.start_heartbeats(
+            &cell.network,
+            gateway.config.id,
+            stream.get_version(),
+        );
         metrics::counter!("celldb_gateway_forwarded_sessions_total").increment(1);
 
         let input = Bytes::from([request, client.take_all_input()].concat());
@@ -158,6 +185,7 @@ impl Forwarder {
                     success_time: Cell::default(),
                     network: Network::connect_as(&region, name, &self.node_name)?,
                     gateways: GatewayMonitor::start(config, zone),
+                    heartbeats: HeartbeatSender::new(self.sender_id),
                 }),
             });
         }
@@ -170,14 +198,27 @@ impl Forwarder {
 
 /// An established session waits as for an owner. A new one gets one round of attempts, so that
 /// a reconnect storm is not multiplied, and does not hold this gateway's connections.
-async fn offer_session(
-    versions: &[Rc<RemoteCell>],
+///
+/// Each round holds one of `permits`. The first uses `first_permit`, if there is one.
+async fn offer_session<'a>(
+    versions: &'a [Rc<RemoteCell>],
     offer: Offer,
-) -> Result<RemoteSession<'_>, Bytes> {
+    permits: &OfferPermits,
+    mut first_permit: Option<SemaphorePermit<'_>>,
+) -> Result<RemoteSession<'a>, Bytes> {
     let (is_new, timeout_error) = (offer.session.is_new(), offer.session.create_timeout_error());
-    let deadline = Instant::now() + offer.session.get_offer_timeout();
+    let deadline = Instant::now()
+        + if is_new { LOGIN_QUEUE_TIMEOUT } else { offer.session.get_offer_timeout() };
+    let urgency = Urgency::from_session(&offer.session, true);
     let request = ForwardRequest::Offer(offer.into());
     loop {
+        let permit = match first_permit.take() {
+            Some(permit) => permit,
+            None => match timeout_at(deadline, permits.acquire_permit(urgency)).await {
+                Ok(permit) => permit,
+                Err(_) => break,
+            },
+        };
         let candidates = versions.iter().flat_map(|cell| {
             cell.gateways.list_candidates().into_iter().map(move |gateway| (cell, gateway))
         });
@@ -195,11 +236,13 @@ async fn offer_session(
                 _ => {}
             }
         }
+        drop(permit);
         if is_new || Instant::now() >= deadline {
-            return Err(encode_fatal_error(&timeout_error).into());
+            break;
         }
         sleep(OFFER_RETRY_INTERVAL).await;
     }
+    Err(encode_fatal_error(&timeout_error).into())
 }
 
 impl RemoteCell {

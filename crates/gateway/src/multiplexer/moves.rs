@@ -28,6 +28,15 @@ impl Multiplexer {
         Some(self.remove_session(id)?.into_exported(self.options.boot))
     }
 
+    /// Returns whether the session may have a transaction, a lock or a replication slot. One that has
+    /// been exported may have anything.
+    pub fn may_block_others(&self, id: SessionId) -> bool {
+        self.is_streaming(id)
+            || self.sessions.get(&id).is_none_or(|session| {
+                !session.is_idle() || session.has_session_locks() || session.request.is_some()
+            })
+    }
+
     /// Opens a session that sends nothing until [`confirm_import`](Self::confirm_import).
     pub fn import_session(
         &mut self,
