@@ -9,3 +9,9 @@
 **Rejected.** A retry in the command would rarely win: that tenant has far more refusals than admissions.
 
 **Tests.** `one_request_of_an_operator_at_a_time_skips_the_queue` in `celldb-session`, and `tests/known_issues/platform/overload_refuses_operator_commands.py`.
+
+## During a hold
+
+On two busy cores, 2 of 20 commands still failed, each right after a postponed handoff. A request could not skip the queue during a hold, with which an overloaded node prepares a handoff, and afterwards it waited behind the tenant's. The end of a hold now admits it. `request_of_an_operator_skips_the_queue_after_a_hold` shows that.
+
+Two requests of operators can also overlap, as when a slow login makes a command try a second gateway. `db connections` and `db disconnect` now repeat a refused statement for up to 30 s. Unlike before, the retry wins as soon as the other request has ended.

@@ -1,11 +1,14 @@
 //! `celldb db connections` and `celldb db disconnect`.
 
 use std::io::{Write, stdout};
+use std::time::Duration;
 
 use anyhow::ensure;
 use celldb_config::RegionConfig;
 use celldb_control::get_url;
-use tokio_postgres::Client;
+use tokio::time::{Instant, sleep};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Error};
 
 use crate::sql_client::connect_to_database;
 use crate::table::format_table;
@@ -21,15 +24,34 @@ const TERMINATE_SESSIONS: &str = "
     SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE pid <> pg_backend_pid() AND pid = coalesce($1, pid)";
 
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// An overloaded database admits one request of an operator at a time, and refuses another after 0.5 s.
+async fn retry_refusals<T, F: Future<Output = Result<T, Error>>>(
+    request: impl Fn() -> F,
+) -> Result<T, Error> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        let result = request().await;
+        let state = result.as_ref().err().and_then(Error::code);
+        if state != Some(&SqlState::INSUFFICIENT_RESOURCES) || Instant::now() >= deadline {
+            return result;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
 pub async fn connect_as_operator(config: &RegionConfig, name: &str) -> anyhow::Result<Client> {
     let client = connect_to_database(config, &get_url(config, name).await?).await?;
     // The tenant's functions must not affect the operator's statements.
-    client.batch_execute("SET search_path = pg_catalog").await?;
+    retry_refusals(|| client.batch_execute("SET search_path = pg_catalog")).await?;
     Ok(client)
 }
 
 pub async fn print_connections(config: &RegionConfig, name: String) -> anyhow::Result<()> {
-    let rows = connect_as_operator(config, &name).await?.query(LIST_SESSIONS, &[]).await?;
+    let client = connect_as_operator(config, &name).await?;
+    let rows = retry_refusals(|| client.query(LIST_SESSIONS, &[])).await?;
     // A tenant's text must not control the operator's terminal.
     let format_cell = |text: Option<&str>| text.unwrap_or_default().replace(char::is_control, " ");
     let rows = rows.iter().map(|row| std::array::from_fn(|index| format_cell(row.get(index))));
@@ -42,8 +64,9 @@ pub async fn disconnect(
     name: String,
     process_id: Option<i32>,
 ) -> anyhow::Result<()> {
+    let client = connect_as_operator(config, &name).await?;
     let rows =
-        connect_as_operator(config, &name).await?.query(TERMINATE_SESSIONS, &[&process_id]).await?;
+        retry_refusals(|| async { client.query(TERMINATE_SESSIONS, &[&process_id]).await }).await?;
     if let Some(process_id) = process_id {
         ensure!(!rows.is_empty(), "the database has no connection with the PID {process_id}");
     }

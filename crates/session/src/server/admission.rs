@@ -346,6 +346,20 @@ impl<Job> AdmissionQueue<Job> {
         selected_jobs
     }
 
+    /// Removes the selected jobs that wait in the queue. It leaves the held ones.
+    pub fn take_waiting_jobs(&mut self, is_selected: impl Fn(&Job) -> bool) -> Vec<Job> {
+        let mut jobs = Vec::new();
+        for queue in self.queues.values_mut() {
+            for requests in [&mut queue.priority_requests, &mut queue.requests] {
+                let (selected, others): (VecDeque<_>, _) =
+                    requests.drain(..).partition(|request| is_selected(&request.job));
+                *requests = others;
+                jobs.extend(selected.into_iter().map(|request| request.job));
+            }
+        }
+        jobs
+    }
+
     /// The time that a request was held does not count toward its refusal.
     pub fn release_requests(&mut self, scope: HoldScope) {
         for (group, database, job) in self.holds.remove(&scope).unwrap_or_default() {

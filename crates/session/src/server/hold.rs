@@ -180,6 +180,13 @@ impl RequestHold<'_> {
     }
 
     async fn wait_for_transactions(&self, max_duration: Duration) -> bool {
+        self.poll_transactions(max_duration, || {}).await;
+        self.confirm_idle().await
+    }
+
+    /// Returns when no transaction is open, when none has ended for [`IDLE_WAIT_TIMEOUT`], or after
+    /// `max_duration`. It calls `before_sleep` between two polls.
+    async fn poll_transactions(&self, max_duration: Duration, before_sleep: impl Fn()) {
         let max_deadline = Instant::now() + max_duration;
         let (mut min_open_count, mut deadline) = (usize::MAX, max_deadline);
         loop {
@@ -190,8 +197,9 @@ impl RequestHold<'_> {
                     (open_count, max_deadline.min(now + IDLE_WAIT_TIMEOUT));
             }
             if open_count == 0 || now >= deadline {
-                return self.confirm_idle().await;
+                return;
             }
+            before_sleep();
             sleep(IDLE_POLL_INTERVAL).await;
         }
     }
@@ -214,11 +222,11 @@ impl RequestHold<'_> {
             && self.is_idle()
     }
 
-    /// Like [`wait_until_idle`](Self::wait_until_idle), but every session must also be able to
-    /// [migrate](SessionServer::migrate_sessions).
+    /// Like [`wait_while_transactions_end`](Self::wait_while_transactions_end), but every session must
+    /// also be able to [migrate](SessionServer::migrate_sessions).
     pub async fn wait_until_migratable(&self) -> bool {
         let is_migratable = || self.is_idle() && self.server.can_migrate_sessions(self.scope);
-        self.unblock_sessions_until(|| self.is_idle()).await;
+        self.poll_transactions(MAX_EXTENDED_WAIT, || self.unblock_sessions()).await;
         if self.is_idle() {
             // Listeners may still have to be sent the notifications of the last commits.
             self.unblock_sessions_until(is_migratable).await;
@@ -270,6 +278,16 @@ impl RequestHold<'_> {
 
 impl Drop for RequestHold<'_> {
     fn drop(&mut self) {
-        self.server.queue.borrow_mut().release_requests(self.scope);
+        let Self { server, scope, .. } = *self;
+        server.queue.borrow_mut().release_requests(scope);
+        // An overloaded node often holds requests, and those of operators could not skip the queue then.
+        let is_operator = |job: &QueuedJob| job.slot.is_operator && job.slot.is_in(scope);
+        let jobs = server.queue.borrow_mut().take_waiting_jobs(is_operator);
+        for job in jobs {
+            match server.try_admit_operator(&job.slot) {
+                true => server.start_job(Admission { job, is_refused: false }),
+                false => server.queue_job(job),
+            }
+        }
     }
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use celldb_protocol::session::OPERATOR_APPLICATION_NAME;
+use celldb_session::HoldScope;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::cell::{SimulatedCell, run_scenario, sleep_millis};
+use crate::cell::{GROUP, SimulatedCell, run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -60,6 +61,24 @@ fn one_request_of_an_operator_at_a_time_skips_the_queue() {
         assert_eq!(second.query("SELECT 1 AS a").await, "ERROR 53000; idle");
         assert_eq!(first.receive().await, "<pg_sleep>; (); SELECT 1; idle");
         assert_eq!(second.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn request_of_an_operator_skips_the_queue_after_a_hold() {
+    run_scenario(async |cell| {
+        let mut operator =
+            Client::open(&cell, 0, &[("application_name", OPERATOR_APPLICATION_NAME)]);
+        operator.send(Messages::new().sync()).await;
+        let _sleepers = fill_owner(&cell).await;
+        for hold_ms in [100, 900] {
+            let hold = cell.get_owner().server.hold_requests(HoldScope::Group(GROUP));
+            operator.submit(Messages::new().query("SELECT 1 AS a"));
+            sleep_millis(hold_ms).await;
+            assert_eq!(operator.count_unread_replies(), 0);
+            drop(hold);
+            assert_eq!(operator.receive().await, "<a>; (1); SELECT 1; idle");
+        }
     });
 }
 

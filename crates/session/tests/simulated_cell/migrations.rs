@@ -363,3 +363,19 @@ fn elapsed_time_applies_only_to_the_statement_and_the_lock_that_have_waited() {
         });
     }
 }
+
+#[test]
+fn a_hold_for_a_migration_lasts_while_requests_keep_ending() {
+    run_scenario(async |cell| {
+        let mut clients = Vec::new();
+        for _ in 0..8 {
+            clients.push(Client::connect(&cell, 0).await);
+        }
+        for (index, client) in (1..).zip(&clients) {
+            client.submit(Messages::new().query(&format!("SELECT pg_sleep({index} * 0.06)")));
+        }
+        sleep_millis(10).await;
+        let hold = cell.get_owner().server.hold_requests(HoldScope::Group(GROUP));
+        assert!(hold.wait_until_migratable().await);
+    });
+}
