@@ -7,7 +7,7 @@
 | `int4mul`, `anycompatiblerange` and `current_setting('autovacuum_naptime')` did not exist, and `current_setting('max_connections', true)` was null | The lists of PostgreSQL's names were partial, and `current_setting` used none | The lists have all names of PostgreSQL 15's catalogs, and give 0A000 |
 | The label `<<outer>>` got 42601 | Labels followed SQL's reserved words | They follow those of PL/pgSQL |
 | `gin_pending_list_limit`, `SET COMPRESSION default`, the privilege `RULE` | Not recognized | Accepted and ignored |
-| `ALTER COLUMN ... RESET`, a comment on a domain's constraint, `LIKE` a composite type, `'P00010203T040506'` | Not recognized | 0A000 |
+| `ALTER COLUMN ... RESET`, a comment on a domain's constraint, `LIKE` a composite type, `'P00010203T040506'`, `USING heap` before `AS`, `#print_strict_params`, `DROP AGGREGATE f(*)`, `tsquery('a')` | Not recognized | 0A000 |
 | `DROP DOMAIN ... CASCADE` of a partition key's type got 42P16 | It dropped only the column | It drops the table |
 | A role's `DROP OWNED` got 42501 if a policy named it | The role could have freed itself from a restrictive policy | The policies of other owners stay, as in PostgreSQL |
 | `DROP PROCEDURE p(IN int, IN int)` was ambiguous | Written modes were discarded | With a mode, the list has only inputs |
@@ -20,5 +20,7 @@
 | A loop could truncate or rewrite the table of its query | Only a locking query noticed | 55006, as in PostgreSQL |
 
 **Open.** PostgreSQL sends a notice at once, and celldb when its statement ends. A statement can run again after a conflict or a takeover, and a client would then get its notices twice, or from a discarded run. Forbidding that after the first notice would turn statements that succeed into 40001. `late_notice.py` shows the difference.
+
+These valid constructs of PostgreSQL's regression tests still fail with another code than 0A000: a call written as a column (`t.count`), `SFUNC = f(arguments)`, the types of `information_schema`, `tid[]`, `ctid` of a system table, the casts between `oidvector` and `regtype[]` and from `numeric` to `pg_lsn`, a whole row as a partition key, `pg_get_viewdef(oid, integer)` and the unit `millenniums`.
 
 **Tests.** `tests/conformance/definition/uncommon_statements.sql` and `names_the_features_of_valid_statements_that_it_lacks`.

@@ -261,6 +261,7 @@ impl Parser<'_> {
 
     /// Like [`parse_storage_options`](Self::parse_storage_options), with `ON COMMIT`.
     pub(super) fn parse_table_options(&mut self) -> SqlResult<Option<CommitAction>> {
+        self.refuse(&["using"], "a table access method")?;
         self.parse_storage_options()?;
         let action = self.parse_clause(&["on", "commit"], |parser| {
             parser.expect_choice(&[

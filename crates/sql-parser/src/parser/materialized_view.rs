@@ -9,6 +9,7 @@ impl Parser<'_> {
     pub(super) fn parse_create_materialized_view(&mut self) -> SqlResult<Definition> {
         let (if_not_exists, name) = (self.parse_if_not_exists(), self.parse_name()?);
         let column_names = self.parse_optional_list(Self::parse_identifier)?;
+        self.refuse(&["using"], "a table access method")?;
         self.parse_storage_options()?;
         self.expect("as")?;
         let (query, text) = self.parse_with_text(Self::parse_query)?;

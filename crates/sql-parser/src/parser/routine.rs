@@ -270,6 +270,9 @@ impl Parser<'_> {
             return Ok(CodeObject::Trigger { name, table: self.parse_name()? });
         }
         let name = self.parse_name_from(Self::parse_function_name)?;
+        if kind == "aggregate" {
+            self.refuse(&["(", "*"], "an aggregate without arguments")?;
+        }
         let mut has_modes = false;
         let input_types = self.parse_clause(&["("], |parser| {
             let parameters = parser.parse_list_until(")", |parser| {

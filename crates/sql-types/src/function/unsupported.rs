@@ -60,7 +60,8 @@ const OVERLOADS: &[(&str, &[Type])] = &[
 /// Returns whether PostgreSQL may know the function `name`, which has no overload here.
 pub(super) fn is_unsupported_name(name: &str) -> bool {
     // Most types also have a conversion function of their name.
-    name.starts_with("pg_") || Type::from_name(name).is_some() || NAMES.contains(name)
+    let is_type_name = Type::from_name(name).is_some() || Type::is_unsupported_name(name);
+    name.starts_with("pg_") || is_type_name || NAMES.contains(name)
 }
 
 /// Returns whether the call selects an overload of the extension `citext`, which is not implemented.

@@ -89,6 +89,8 @@ impl Parser<'_> {
                 (&["use_variable"], NamePriority::Variable),
             ])
         })?;
+        self.refuse(&["#", "print_strict_params"], "#print_strict_params")?;
+        self.refuse(&["#", "option"], "#option")?;
         let mut parser = BodyParser {
             sql: self,
             embedded_count: 0,
