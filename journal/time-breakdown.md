@@ -11,6 +11,30 @@ One 32-core machine does not hold a full cold cell at its peak, and its nodes sh
 5. Does the promise then hold in all of ten cells, where some machine is always slow, also with the loss of one more log node?
 6. Does a proxy that knows all gateways remove the backlog behind one slow gateway, and which changes since `84ff84c6` raised the median latency, which decides the busiest tenant's margin? Both showed only on separate machines. One cell answers that, with the builds in turn.
 
+## One cell, with a proxy that knows all gateways
+
+Eleven runs with `--proxy` on one set of 54 machines of the kind [below](#one-cell-at-2969102d), in this order. All are `zone-outage` but the last. `3c2a4991` has the safety fixes, `2774d768` also placement by demand, `900b0bb6` also the discovery of gateways, and `7716bd36` also the [choice of page replicas](slow-page-replicas.md). The hypervisor withheld 20-40 of the 168 cores, more as time went on. **The S3 server's disk filled during the sixth run,** so later runs are not comparable with earlier ones. No answer was wrong.
+
+| Build | Longest payment: before, zone dark, afterwards, s | Pipelined p50: before, zone dark, ms | Groups acquired with the zone dark; 22 are takeovers | Fetches per request then | CPU withheld per request then, µs | Failed |
+|---|---|---|---|---|---|---|
+| `900b0bb6` | 3.0, 4.5, 3.0 | 35, 60 | 74 | 1.33 | 373 | 0 |
+| `84ff84c6` | 8.5, 7.6, 18 | 38, 52 | 29 | 1.18 | 384 | 0 |
+| `3c2a4991` | 12, 24, **42** | 43, 90 | 53 | 1.29 | 497 | 2,688 |
+| `2774d768` | 4.9, 8.0, 17 | 45, 81 | 114 | 1.49 | 548 | 0 |
+| `84ff84c6` | 13, 14, 16 | 52, 80 | 28 | 1.23 | 537 | 0 |
+| `3c2a4991` | 8.6, 23, **41** | 42, 67 | 24 | 1.27 | 582 | 6,953 |
+| `2774d768` | 13, 20, 28 | 72, 117 | 122 | 1.46 | 665 | 0 |
+| `900b0bb6` | 6.1, 14, 17 | 64, 166 | 154 | 1.54 | 717 | 0 |
+| `7716bd36` | 3.8, 7.3, 8.8 | 54, 100 | 77 | 1.41 | 634 | 0 |
+| `7716bd36` | 2.5, 11, 12 | 51, 109 | 115 | 1.49 | 644 | 0 |
+| `7716bd36`, `zone-loss` | 18, 28, **43**; 39 without the log node | 94, 180 | 40 | 1.55 | 824 | 18,916 |
+
+- With discovery, the longest payment of an outage took 4.5-17 s. Without it, that took 16-42 s. That is no alternating comparison of three runs each.
+- The median without a fault follows the withheld CPU, not the build. The higher median that was seen [before](#one-cell-in-turn-with-84ff84c6) did not repeat.
+- **The promise was broken in the last run.** With 41 cores withheld, the cell was 18 s behind before any fault, and it never caught up.
+- Light groups still move too often with a zone dark: one moved seven times in 23 s. Most nodes are then near the busy threshold, and a shed group may fill its target to that threshold. Fetches rise with the handoffs. A lower limit for targets was not tried, because these machines vary more between runs than it could gain.
+- While the store refused writes, log nodes used 321-349 instead of 262-274 µs of CPU and 2.0-2.4 instead of 1.4-1.6 device reads per request without a fault. The archivers probably read their uploads again for each attempt; that was not profiled.
+
 ## Nine cells, at `2774d768`
 
 No more than 500 machines could be had, so this is nine tenths of the region: 36,000 databases with cold data, 360,000 requests/s, TLS, 432 servers and 54 client machines of the kind [below](#one-cell-at-2969102d). Each cell's S3 server had a further machine. The table is from the load and the first of three runs, a `zone-outage --proxy`. No answer was wrong, and every audit passed. **The promise of 30 s was broken in two of the three runs.**
