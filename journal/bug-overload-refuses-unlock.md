@@ -11,6 +11,12 @@
 
 Statements of an open transaction skip admission, so a block that only a release has opened remains refused for other statements.
 
-**Limit.** A release inside a function, or in a query of a table, is an ordinary statement: its cost is unknown before it runs.
+## A release inside a function or a query
+
+These were still refused, because their cost is unknown before they run. Job queues release their locks that way.
+
+Such a statement is now exempt if a search of its words, and of the bodies of the functions that it names, finds an unlock function. The search uses the catalog in memory, and covers 64 KiB. Its result cannot bound the cost, so the effect does: after three exempt requests that have not lowered the session's number of locks, the next is refused. Two tests expected the refusal of the first such request, and now expect that of the fourth, or of a query that releases nothing.
+
+**Limit.** A release in a trigger or a view, or by a name that the code computes, is an ordinary statement.
 
 **Tests.** `lock_releases` in the simulated cell.

@@ -1,5 +1,7 @@
 //! One client's handle on a database, and the state that outlives its transactions.
 
+mod unlock_attempts;
+
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -9,7 +11,7 @@ use celldb_protocol::Lsn;
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{RequestPoint, SavedLockKey};
 use celldb_sql_binder::{SessionActivity, SessionSignal, SessionUser, SettingDescription};
-use celldb_sql_catalog::{OWNER_ROLE_ID, Oid};
+use celldb_sql_catalog::{Catalog, OWNER_ROLE_ID, Oid};
 use celldb_sql_executor::{ExecutorState, Plan, RaiseLevel, SavedSettings};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Value};
 use celldb_transaction::locks::{Acquisition, Lock, LockOwner, LockTable, LockTarget};
@@ -159,6 +161,7 @@ pub(crate) struct SessionState {
     has_lost_exclusion: Cell<bool>,
     /// Whether a transaction has lost its tables to waiting writers. Its retry takes no database lock.
     pub has_stalled_writers: Cell<bool>,
+    unlock_attempts: Cell<Option<unlock_attempts::UnlockAttempts>>,
     is_waiting_for_advisory_lock: Cell<bool>,
     pub seen_lsns: Rc<SeenLsns>,
     has_live_read: Cell<bool>,
@@ -185,6 +188,7 @@ impl Session {
             retry_hints: RefCell::default(),
             has_lost_exclusion: Cell::default(),
             has_stalled_writers: Cell::default(),
+            unlock_attempts: Cell::default(),
             is_waiting_for_advisory_lock: Cell::default(),
             seen_lsns: Rc::default(),
             prefetched_statement_count: Cell::new(0),
@@ -260,6 +264,11 @@ impl Session {
     /// Returns whether the session holds advisory locks, which do not survive a takeover.
     pub fn has_session_locks(&self) -> bool {
         self.0.advisory_locks.borrow().list_session_locks().next().is_some()
+    }
+
+    /// Returns the newest catalog if it is in memory. It may not be durable, so no result may show it.
+    pub fn find_loaded_catalog(&self) -> Option<Arc<Catalog>> {
+        self.0.database.schema.borrow().as_ref().map(|schema| schema.catalog.clone())
     }
 
     /// Returns the waits since the last call.

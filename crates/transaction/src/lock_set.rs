@@ -19,7 +19,8 @@ pub(crate) struct LockSet {
     scoped_locks: RefCell<Vec<Lock>>,
     /// The locks that last until the transaction ends.
     lasting_locks: RefCell<SmallVec<[Lock; 2]>>,
-    /// The requests of [`try_hold_together`](Self::try_hold_together), granted or not.
+    /// The requests of [`try_hold_together`](Self::try_hold_together) and of
+    /// [`queue_for_lock`](Self::queue_for_lock), granted or not.
     queued_locks: RefCell<Vec<Lock>>,
     /// The uses whose locks are held, each with the length of `scoped_locks` that includes them.
     open_tables: RefCell<SmallVec<[(TableLock, usize); 8]>>,
@@ -124,6 +125,19 @@ impl LockSet {
         let is_granted = |lock: &mut Lock| *lock == Lock::MAINTENANCE || locks.contains(lock);
         self.lasting_locks.borrow_mut().extend(queued_locks.extract_if(.., is_granted));
         true
+    }
+
+    /// Waits up to `max_timeout` for `lock`, and then continues even without it. Later conflicting
+    /// requests wait until the transaction ends, or until it waits for another lock.
+    pub fn queue_for_lock(&self, lock: Lock, max_timeout: Duration) -> SqlResult<()> {
+        if self.has_lasting_lock(lock) {
+            return Ok(());
+        }
+        self.withdraw_queued_locks();
+        let timeout =
+            self.host.begin_lock_wait(lock.target).unwrap_or(max_timeout).min(max_timeout);
+        self.queued_locks.borrow_mut().push(lock);
+        self.manager.locks.wait_for_dispensable_lock(&self.owner, lock, timeout, &*self.host)
     }
 
     fn withdraw_queued_locks(&self) {

@@ -191,6 +191,10 @@ pub trait RowStore {
     /// Excludes all other writers, before DDL changes an object that any of them may use.
     fn lock_database(&self) -> SqlResult<()>;
 
+    /// Follows a change of an object that any writer may use, but on which no stored value depends.
+    /// Only the commit stops the other writers, and briefly.
+    fn record_code_change(&self);
+
     /// Changes the stored trees. Earlier commands keep seeing the previous ones, so a table is
     /// rewritten by opening a cursor, dropping and creating the table, and inserting the rows.
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()>;

@@ -70,6 +70,9 @@ pub struct UsedDefinitions {
     /// The tables whose constraints have accepted a write that was then undone.
     pub probed_table_ids: Vec<TableId>,
     pub code: UsedCode,
+    /// Whether it began to write before a change of code. `code` omits what its writes run by
+    /// themselves, such as constraints, defaults and the triggers that foreign key actions fire.
+    pub has_earlier_writes: bool,
     /// `None` if a result may depend on any object.
     pub catalog_reads: Option<Vec<CatalogRead>>,
 }

@@ -5,6 +5,8 @@
 //! joined. Its copy of the first page has a free list of only the committed pages that it has freed.
 //! It does not reuse those, because it could not stage them.
 
+mod file;
+
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
@@ -12,7 +14,7 @@ use std::sync::Arc;
 
 use celldb_btree::{FIRST_PAGE, PageId, PageSink, PageSource, add_free_page};
 use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlError, SqlResult};
 use rpds::{RedBlackTreeMap, Stack};
 
 use super::buffer::create_page;
@@ -21,6 +23,8 @@ use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, PageList, Trunk};
 use super::staging::{Stager, StagingScope};
 use super::{CommitPages, PageView, get_page_id, get_page_number};
 use crate::EngineOptions;
+pub(super) use file::DraftFile;
+use file::SpilledPage;
 
 /// A reservation adds this part of the pages so far, so that a small transaction leaves few unused.
 const GROWTH_DIVISOR: usize = 4;
@@ -31,6 +35,10 @@ const RESERVATION_SIZES: RangeInclusive<usize> = 2..=256;
 pub(super) struct DraftVersion {
     /// The second field counts the page versions of all clones.
     pages: RedBlackTreeMap<PageNumber, (Arc<Page>, Rc<()>)>,
+    /// The changed pages that are not in `pages`. All of them belong to the reservation.
+    spilled_pages: RedBlackTreeMap<PageNumber, Rc<SpilledPage>>,
+    /// Whether the commit has replaced a staged page that this earlier version needs.
+    pub is_overwritten: bool,
     /// The pages that have moved to the store: 64 bits for each block that has one.
     staged_blocks: RedBlackTreeMap<PageNumber, u64>,
     /// How many of [`DraftPages::taken_pages`] have been allocated.
@@ -49,7 +57,43 @@ impl DraftVersion {
         self.pages.iter().map(|(&page_number, (page, _))| (page_number, page))
     }
 
-    /// Returns whether the page is read from the store, unless [`find_page`](Self::find_page) has it.
+    pub fn find_spilled_page(&self, page_number: PageNumber) -> Option<&Rc<SpilledPage>> {
+        self.spilled_pages.get(&page_number)
+    }
+
+    pub fn list_spilled_pages(&self) -> impl ExactSizeIterator<Item = PageNumber> {
+        self.spilled_pages.iter().map(|(&page_number, _)| page_number)
+    }
+
+    /// Returns the page, unless it is read from the store or from the base.
+    #[inline]
+    pub fn read_own_page(&self, page_number: PageNumber) -> SqlResult<Option<Arc<Page>>> {
+        if self.is_overwritten {
+            return Err(SqlError::internal("a commit has read an earlier version of its draft"));
+        }
+        match self.find_page(page_number) {
+            Some(page) => Ok(Some(page.clone())),
+            None => self.find_spilled_page(page_number).map(|page| page.read_page()).transpose(),
+        }
+    }
+
+    /// Identifies the version that [`read_own_page`](Self::read_own_page) returns.
+    pub fn find_page_address(&self, page_number: PageNumber) -> Option<*const ()> {
+        (self.find_page(page_number).map(|page| Arc::as_ptr(page).cast()))
+            .or_else(|| self.find_spilled_page(page_number).map(|page| Rc::as_ptr(page).cast()))
+    }
+
+    pub fn mark_spilled(&mut self, page_number: PageNumber, page: Rc<SpilledPage>) {
+        self.pages.remove_mut(&page_number);
+        self.spilled_pages.insert_mut(page_number, page);
+    }
+
+    fn remove_page(&mut self, page_number: PageNumber) {
+        self.pages.remove_mut(&page_number);
+        self.spilled_pages.remove_mut(&page_number);
+    }
+
+    /// Returns whether the page is read from the store, unless this version has its own.
     pub fn is_staged(&self, page_number: PageNumber) -> bool {
         let bits = self.staged_blocks.get(&(page_number / 64));
         bits.is_some_and(|bits| bits >> (page_number % 64) & 1 == 1)
@@ -59,7 +103,7 @@ impl DraftVersion {
     pub fn mark_staged(&mut self, page_number: PageNumber) {
         let bits = self.staged_blocks.get(&(page_number / 64)).unwrap_or(&0);
         self.staged_blocks.insert_mut(page_number / 64, bits | 1 << (page_number % 64));
-        self.pages.remove_mut(&page_number);
+        self.remove_page(page_number);
     }
 }
 
@@ -76,7 +120,7 @@ pub(crate) struct DraftPages {
 
 impl DraftPages {
     /// The caller must hold the maintenance lock for as long as the result exists.
-    pub fn open(head: PageView, options: &EngineOptions) -> SqlResult<Self> {
+    pub fn open(head: PageView, options: &Rc<EngineOptions>) -> SqlResult<Self> {
         let reader = &head.reader;
         let reservation =
             Reservation::open(&reader.store, options.max_database_bytes, &reader.interrupt)?;
@@ -116,7 +160,7 @@ impl DraftPages {
 
     /// Returns the size of the page versions in memory, those of views included.
     pub fn get_memory_bytes(&self) -> usize {
-        (Rc::strong_count(&self.page_counter) - 1) * PAGE_SIZE
+        (Rc::strong_count(&self.page_counter) - 1) * PAGE_SIZE + self.stager.get_memory_bytes()
     }
 
     /// While `is_raised`, new pages may exceed the size limit, because they record a deletion in the feed.
@@ -132,6 +176,9 @@ impl DraftPages {
     /// Writes the draft to `output`, which has no writes yet. It joins the free lists, frees the pages
     /// that the draft has not used, and empties the reserved list.
     pub fn copy_to_commit(&self, output: &mut CommitPages) -> SqlResult<()> {
+        if self.version.is_overwritten || !self.version.spilled_pages.is_empty() {
+            return Err(SqlError::internal("the draft of a commit has not been staged"));
+        }
         let shared = AllocationState::decode(&*output.read_page(FIRST_PAGE)?);
         for (page_number, page) in self.version.list_pages() {
             output.overlay.write_page(page_number, page.clone());
@@ -156,6 +203,7 @@ impl DraftPages {
     }
 
     fn put_page(&mut self, page_id: PageId, page: Arc<Page>) {
+        self.version.spilled_pages.remove_mut(&get_page_number(page_id));
         self.version.pages.insert_mut(get_page_number(page_id), (page, self.page_counter.clone()));
     }
 }
@@ -215,7 +263,7 @@ impl PageSink for DraftPages {
 
     fn free_page(&mut self, page_id: PageId) -> SqlResult<()> {
         let page_number = get_page_number(page_id);
-        self.version.pages.remove_mut(&page_number);
+        self.version.remove_page(page_number);
         if self.reservation.contains(page_number) {
             self.version.reusable_pages.push_mut(page_number);
             return Ok(());

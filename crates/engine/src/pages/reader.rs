@@ -133,9 +133,9 @@ impl PageView {
             reader.interrupt.check()?;
         }
         if let Some(draft) = draft {
-            if let Some(page) = draft.find_page(page_number) {
+            if let Some(page) = draft.read_own_page(page_number)? {
                 reader.cached_read_count.update(|count| count + 1);
-                return Ok(page.clone());
+                return Ok(page);
             } else if draft.is_staged(page_number) {
                 return reader.read_page(&reader.store.open_snapshot(), page_number);
             }
@@ -150,6 +150,12 @@ impl PageView {
         page_id: PageId,
     ) -> Option<Arc<Page>> {
         let page_number = get_page_number(page_id);
+        let is_unavailable = |draft: &DraftVersion| {
+            draft.is_overwritten || draft.find_spilled_page(page_number).is_some()
+        };
+        if draft.is_some_and(is_unavailable) {
+            return None;
+        }
         match draft.map(|draft| (draft.find_page(page_number), draft.is_staged(page_number))) {
             Some((Some(page), _)) => Some(page.clone()),
             Some((None, true)) => self.reader.store.get_cached_page(page_number),

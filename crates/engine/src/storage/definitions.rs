@@ -8,8 +8,8 @@ use std::sync::Arc;
 use celldb_sql_binder::SessionHost;
 use celldb_sql_binder::system_catalog::RecordedQuery;
 use celldb_sql_catalog::{
-    Catalog, Column, Object, Oid, Role, SearchPath, Table, get_column_lookup_id, get_row_type_oid,
-    parse_temporary_schema,
+    Catalog, Column, Item, Object, Oid, Role, SearchPath, Table, get_column_lookup_id,
+    get_row_type_oid, parse_temporary_schema,
 };
 use celldb_sql_parser::ast::SecurityOption;
 use celldb_transaction::{CatalogRead, ColumnSchema, UsedCode, UsedDefinitions};
@@ -27,7 +27,11 @@ pub(crate) fn has_equal_definitions(
     let mut used_ids = BTreeSet::from_iter(used.object_ids.iter().chain(&lookups.ids).copied());
     used_ids.extend(used.tables.iter().map(|(id, _)| id).chain(&used.probed_table_ids));
     let changes = list_permanent_changes(catalogs);
-    let comparison = Comparison { catalogs, used, used_ids };
+    let code = match used.has_earlier_writes && may_writes_run_code(catalogs[0], &used_ids) {
+        true => UsedCode::ViewsAndFunctions,
+        false => used.code,
+    };
+    let comparison = Comparison { catalogs, used, used_ids, code };
     let has_equal_results = |read: &CatalogRead| {
         let query = read.downcast_ref::<RecordedQuery>();
         query.is_some_and(|query| query.has_equal_results(catalogs, host))
@@ -43,6 +47,32 @@ pub(crate) fn has_equal_definitions(
             })
             && has_equal_partitions(catalogs, used)
             && used.catalog_reads.as_ref().is_some_and(|reads| reads.iter().all(has_equal_results)))
+}
+
+/// Returns whether a write to one of the tables among `ids` may call a function of the user's.
+fn may_writes_run_code(catalog: &Catalog, ids: &BTreeSet<Oid>) -> bool {
+    let tables = ids.iter().filter_map(|&id| catalog.get_table(id).ok());
+    let list_family =
+        |table| catalog.list_ancestors(table).chain(catalog.list_descendants(table.id));
+    let mut visited_ids = BTreeSet::from_iter(tables.flat_map(list_family).map(|table| table.id));
+    if catalog.get_triggers().any(|trigger| visited_ids.contains(&trigger.table_id)) {
+        return true;
+    }
+    let mut pending = Vec::from_iter(visited_ids.iter().filter_map(|&id| catalog.get_object(id)));
+    while let Some(object) = pending.pop() {
+        for dependency in object.list_dependencies() {
+            // A column can have the row type of a table, but a foreign key runs none of its code.
+            let is_key = matches!(dependency.dependent, Item::ForeignKey(..));
+            let id = dependency.referenced.get_object_id();
+            if !is_key && visited_ids.insert(id) {
+                pending.extend(catalog.get_object(id));
+            }
+        }
+        if object.as_function().is_some() {
+            return true;
+        }
+    }
+    false
 }
 
 /// Returns the old and the new version of each changed object that all sessions can use.
@@ -84,6 +114,7 @@ struct Comparison<'a> {
     catalogs: [&'a Catalog; 2],
     used: &'a UsedDefinitions,
     used_ids: BTreeSet<Oid>,
+    code: UsedCode,
 }
 
 impl Comparison<'_> {
@@ -94,9 +125,9 @@ impl Comparison<'_> {
         // A statement that has used a dropped type or extension has named it, or what went with it.
         let is_altered = old.is_some() && (new.is_some() || is_used);
         match object {
-            Object::View(_) => old.is_some() && (is_used || self.used.code >= UsedCode::Views),
+            Object::View(_) => old.is_some() && (is_used || self.code >= UsedCode::Views),
             Object::Function(_) if old.is_some() => {
-                is_used || self.used.code >= UsedCode::ViewsAndFunctions
+                is_used || self.code >= UsedCode::ViewsAndFunctions
             }
             // New functions are compared separately.
             Object::Function(_) => false,
@@ -199,8 +230,8 @@ impl Comparison<'_> {
     fn has_other_authority(&self, id: Oid) -> bool {
         let [old, new] = self.catalogs.map(|catalog| catalog.get_security(id));
         let is_used = match self.catalogs[0].get_object(id) {
-            Some(Object::View(_)) => self.used.code >= UsedCode::Views,
-            Some(Object::Function(_)) => self.used.code >= UsedCode::ViewsAndFunctions,
+            Some(Object::View(_)) => self.code >= UsedCode::Views,
+            Some(Object::Function(_)) => self.code >= UsedCode::ViewsAndFunctions,
             Some(_) => self.is_protected_and_used(id),
             None => false,
         };

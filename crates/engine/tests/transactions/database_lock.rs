@@ -209,3 +209,80 @@ fn ddl_that_waits_for_other_ddl_does_not_block_the_replacement_of_a_view() {
         indexer.run_all("COMMIT");
     });
 }
+
+const REPLACE_LIMIT: &str =
+    "CREATE OR REPLACE FUNCTION get_limit() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2'";
+const CREATE_CODE: &str = "CREATE VIEW totals AS SELECT 1 AS total;
+    CREATE FUNCTION get_limit() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+    CREATE TYPE color AS ENUM ('red'); CREATE TABLE migrations (version int)";
+
+/// A migration tool records a migration on a second connection, and commits that one last.
+#[test]
+fn change_of_code_stops_no_writer_before_its_commit() {
+    for migration in
+        ["CREATE OR REPLACE VIEW totals AS SELECT 2 AS total", REPLACE_LIMIT, "DROP TYPE color"]
+    {
+        run_test(move |fixture| {
+            fixture.connect().run_all(CREATE_CODE);
+            let [migrator, recorder] = fixture.begin("BEGIN");
+            migrator.run_all(migration);
+            recorder.run_all("INSERT INTO migrations VALUES (1)");
+            assert_eq!(fixture.run("UPDATE accounts SET balance = 1 WHERE id = 1"), "UPDATE 1");
+            migrator.run_all("COMMIT");
+            recorder.run_all("COMMIT");
+        });
+    }
+}
+
+#[test]
+fn commit_of_changed_code_waits_for_a_short_writer_and_deadlocks_with_none() {
+    run_test(|fixture| {
+        fixture.connect().run_all(CREATE_CODE);
+        let [migrator, short_writer, blocked_writer] = fixture.begin("BEGIN");
+        short_writer.run_all("UPDATE accounts SET balance = get_limit() WHERE id = 1");
+        migrator.run_all(&format!("{REPLACE_LIMIT}; ALTER TABLE migrations ADD note text"));
+        let insert = blocked_writer.start_blocked("INSERT INTO migrations VALUES (get_limit())");
+        let commit = migrator.start_blocked("COMMIT");
+        short_writer.run_all("COMMIT");
+        assert_eq!([commit.finish(), insert.finish()], ["COMMIT", "INSERT 0 1"]);
+        blocked_writer.run_all("COMMIT");
+        assert_eq!(fixture.run("SELECT version FROM migrations"), "2");
+    });
+}
+
+#[test]
+fn open_writer_conflicts_with_a_function_that_its_write_has_run() {
+    const INSERT: &str = "INSERT INTO notes (id) VALUES (1)";
+    for (setup, write) in [
+        ("CREATE TABLE notes (id int CHECK (id <= get_limit()))", INSERT),
+        ("CREATE TABLE notes (id int, size int DEFAULT get_limit())", INSERT),
+        (
+            "CREATE DOMAIN small AS int CHECK (VALUE <= get_limit()); CREATE TABLE notes (id small)",
+            INSERT,
+        ),
+        (
+            "CREATE TABLE notes (id int REFERENCES accounts ON DELETE SET NULL,
+                CHECK (coalesce(id, 1) <= get_limit()));
+             INSERT INTO notes VALUES (1)",
+            "DELETE FROM accounts WHERE id = 1",
+        ),
+    ] {
+        for (begin, expected) in [("BEGIN", "40001"), (BEGIN_READ_COMMITTED, "COMMIT")] {
+            run_test(move |fixture| {
+                fixture.connect().run_all(&format!("{CREATE_CODE}; {setup}"));
+                let [writer] = fixture.begin(&format!("{begin}; {write}"));
+                fixture.connect().run_all(REPLACE_LIMIT);
+                assert_eq!(writer.run("COMMIT"), expected, "{setup}");
+            });
+        }
+    }
+}
+
+#[test]
+fn known_issue_new_enum_label_stops_all_writers() {
+    run_test(|fixture| {
+        fixture.connect().run_all(CREATE_CODE);
+        let [_migrator] = fixture.begin("BEGIN; ALTER TYPE color ADD VALUE 'blue'");
+        assert_eq!(fixture.run("INSERT INTO migrations VALUES (1)"), "55P03");
+    });
+}

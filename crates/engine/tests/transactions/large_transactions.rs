@@ -69,12 +69,31 @@ fn refuses_to_change_more_existing_pages_than_the_limit() {
 }
 
 #[test]
-fn known_issue_loaded_rows_count_as_existing_pages() {
-    run_large_test(|fixture| {
-        fixture.connect().run_all(CREATE_NOTES);
-        let [client] = fixture.begin(&format!("BEGIN; {}", format_insert(1, 10_000)));
-        assert_eq!(client.run("UPDATE notes SET body = repeat('x', 896)"), "54000");
-    });
+fn changes_more_rows_of_its_own_load_than_the_memory_limit() {
+    const SCRAMBLE: &str = "UPDATE notes SET body = reverse(body)";
+    // Each ends with the loaded bodies. The last commits while a savepoint needs the staged pages.
+    for statements in [
+        format!("{SCRAMBLE}; {SCRAMBLE}"),
+        format!("SAVEPOINT; {SCRAMBLE}; ROLLBACK TO"),
+        format!("{SCRAMBLE}; SAVEPOINT; {SCRAMBLE}; {SCRAMBLE}; ROLLBACK TO; {SCRAMBLE}"),
+        format!("{SCRAMBLE}; {CREATE_INDEX}; {SCRAMBLE}"),
+        format!(
+            "DELETE FROM notes WHERE id % 2 = 0; DELETE FROM notes; {}",
+            format_insert(1, 10_000)
+        ),
+        format!("SAVEPOINT; {SCRAMBLE}; SAVEPOINT; {SCRAMBLE}"),
+    ] {
+        run_large_test(move |fixture| {
+            fixture.connect().run_all(CREATE_NOTES);
+            let [client] = fixture.begin(&format!("BEGIN; {}", format_insert(1, 10_000)));
+            client.run_all(&statements);
+            assert_eq!(client.run(CHECK_NOTES), format_expected_check(10_000), "{statements}");
+            assert_eq!(fixture.run(CHECK_NOTES), format_expected_check(0));
+            client.run_all("COMMIT");
+            let result = fixture.take_over().run(CHECK_NOTES);
+            assert_eq!(result, format_expected_check(10_000), "{statements}");
+        });
+    }
 }
 
 #[test]

@@ -259,8 +259,8 @@ fn conflicts_with_ddl_that_changes_the_meaning_of_an_earlier_query() {
         ("prices", REPLACE_VIEW, "COMMIT"),
         ("current_prices", REPLACE_FUNCTION, "COMMIT"),
     ] {
-        // The migration precedes or follows the first write. A view and a function wait for writers.
-        for is_writer in [false, !migration.contains("REPLACE")] {
+        // The migration precedes or follows the first write.
+        for is_writer in [false, true] {
             run_test(move |fixture| {
                 fixture.connect().run_all(
                     "CREATE TABLE prices AS SELECT 100 AS amount, 200 AS spare;

@@ -1,13 +1,17 @@
 //! Exempts the release of advisory locks from a refusal by overload.
 //!
 //! Clients do not repeat a failed release, so the session would keep its lock. The exemption covers
-//! one statement of bounded cost. One for all requests of a holder would let it avoid admission.
+//! statements of bounded cost, and other statements that may release a lock for as long as they do.
+//! One for all requests of a holder would let it avoid admission.
 
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
+use rustc_hash::FxHashSet;
 
 use super::Session;
 
 const MAX_TEXT_BYTES: usize = 1 << 10;
+/// Bounds the search through a statement and the bodies of its functions.
+const MAX_SEARCHED_BYTES: usize = 64 << 10;
 const UNLOCK_FUNCTIONS: [&str; 3] =
     ["pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"];
 /// The other words that may precede a parenthesis: those with which libraries derive a key.
@@ -27,9 +31,42 @@ const QUERY_KEYWORDS: [&str; 4] = ["select", "table", "values", "with"];
 impl Session {
     /// Records whether the statement with `text`, which the current message uses, is exempt.
     pub(super) fn detect_lock_release(&mut self, text: &str) {
-        self.block.is_releasing_locks = self.block.is_overloaded()
-            && self.attachment.engine.has_session_locks()
-            && is_lock_release(text);
+        let (engine, is_overloaded) = (&self.attachment.engine, self.block.is_overloaded());
+        if !is_overloaded {
+            engine.reset_unlock_attempts();
+        }
+        self.block.is_releasing_locks = is_overloaded
+            && engine.has_session_locks()
+            && (is_lock_release(text)
+                || (self.may_release_lock(text) && engine.add_unlock_attempt(self.sequence)));
+    }
+
+    /// Returns whether `text`, or a function that it names, has a call of an unlock function.
+    fn may_release_lock(&self, text: &str) -> bool {
+        let catalog = self.attachment.engine.find_loaded_catalog();
+        let functions = Vec::from_iter(catalog.iter().flat_map(|catalog| catalog.get_functions()));
+        let (mut texts, mut is_visited) = (vec![text], vec![false; functions.len()]);
+        let mut remaining_bytes = MAX_SEARCHED_BYTES;
+        while let Some(text) = texts.pop() {
+            let Some(byte_count) = remaining_bytes.checked_sub(text.len() + functions.len()) else {
+                return false;
+            };
+            remaining_bytes = byte_count;
+            let text = text.to_ascii_lowercase();
+            let words =
+                text.split(|character: char| !character.is_alphanumeric() && character != '_');
+            let words = FxHashSet::from_iter(words);
+            if UNLOCK_FUNCTIONS.iter().any(|name| words.contains(name)) {
+                return true;
+            }
+            for (function, is_visited) in functions.iter().zip(&mut is_visited) {
+                if !*is_visited && words.contains(&*function.name.to_ascii_lowercase()) {
+                    *is_visited = true;
+                    texts.push(&function.body.text);
+                }
+            }
+        }
+        false
     }
 }
 

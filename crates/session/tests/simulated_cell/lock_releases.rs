@@ -5,10 +5,16 @@ use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
 const UNLOCK: &str = "SELECT pg_advisory_unlock(1)";
+const CREATE_FUNCTIONS: &str = "
+    CREATE FUNCTION unlock_job(id int) RETURNS bool LANGUAGE sql AS 'SELECT pg_advisory_unlock(id)';
+    CREATE FUNCTION finish_job(id int) RETURNS void LANGUAGE plpgsql
+        AS 'BEGIN DELETE FROM items; PERFORM unlock_job(id); END';
+    CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM items'";
 
 /// Returns the holder of lock 1 and the clients that overload its node for 5 s.
 async fn overload_holder(cell: &SimulatedCell) -> (Client, Vec<Client>) {
     let mut holder = connect_with_table(cell).await;
+    holder.query(CREATE_FUNCTIONS).await;
     holder.query(&format!("SELECT pg_advisory_lock(1); PREPARE unlock AS {UNLOCK}")).await;
     let mut busy_clients = Vec::new();
     for _ in 0..3 {
@@ -35,6 +41,13 @@ fn overload_refuses_no_release() {
         vec![Messages::new().run(UNLOCK).sync()],
         vec![parse().sync(), Messages::new().run_prepared("", &["1"]).sync()],
         vec![query("BEGIN"), query(UNLOCK), query("COMMIT")],
+        vec![query("SELECT finish_job(1)")],
+        vec![query("DO $$ BEGIN PERFORM pg_advisory_unlock(1); END $$")],
+        vec![query("SELECT pg_advisory_unlock(count(*) * 0 + 1) FROM items")],
+        vec![
+            Messages::new().parse("", "SELECT unlock_job($1)").sync(),
+            Messages::new().run_prepared("", &["1"]).sync(),
+        ],
     ] {
         run_scenario(async |cell| {
             let (mut holder, _busy_clients) = overload_holder(&cell).await;
@@ -54,8 +67,10 @@ fn overload_refuses_no_release() {
 #[test]
 fn a_release_admits_no_other_work() {
     for requests in [
-        &["SELECT pg_advisory_unlock(2), pg_sleep(1)"][..],
-        &["SELECT pg_advisory_unlock((SELECT count(*) FROM items))"],
+        &["SELECT pg_advisory_unlock(2), pg_sleep(0.01)"; 4][..],
+        &["SELECT pg_advisory_unlock((SELECT count(*) FROM items))"; 4],
+        &["SELECT finish_job(2), pg_advisory_lock(3)"; 4],
+        &["SELECT count_items()"],
         &["SELECT pg_advisory_unlock(2); INSERT INTO items VALUES (1)"],
         &["BEGIN", "SELECT pg_advisory_unlock(2)", "INSERT INTO items VALUES (1)"],
         &[UNLOCK, UNLOCK],

@@ -16,7 +16,8 @@ fn overload_refuses_a_request_unless_it_only_resets_the_session() {
         (query("discard all"), "DISCARD ALL; idle"),
         (Messages::new().run("UNLISTEN *").sync(), "UNLISTEN; idle"),
         (query(&format!("{POOL_RESET} {INSERT}")), "ERROR 53000; idle"),
-        (query("SELECT pg_advisory_unlock_all() FROM items"), "ERROR 53000; idle"),
+        (query("SELECT pg_advisory_unlock_all() FROM items"), "SELECT 0; idle"),
+        (query("SELECT pg_advisory_lock(2) FROM items"), "ERROR 53000; idle"),
         (query(&POOL_RESET.repeat(20)), "FATAL 08007"),
         (parse_reset().run_prepared("", &[]).sync(), "ERROR 53000; idle"),
     ] {

@@ -205,6 +205,16 @@ impl SchemaEditor<'_> {
                 _ if previous.is_temporary(object.get_id()) => {}
                 _ if matches!(definition, Definition::Comment { .. }) => {}
                 // Statements do not lock the views, functions and types that they use.
+                Object::View(_) | Object::Function(_) => self.store.record_code_change(),
+                // The tables that have used it are locked.
+                Object::Enum(_)
+                | Object::Domain(_)
+                | Object::Composite(_)
+                | Object::Extension(_)
+                    if edited.is_none() =>
+                {
+                    self.store.record_code_change()
+                }
                 _ => self.store.lock_database()?,
             }
         }

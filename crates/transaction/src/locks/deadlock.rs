@@ -51,7 +51,8 @@ impl<'a> CycleSearch<'a> {
                 }
                 continue;
             }
-            let Some(request) = owner.get_awaited_request() else { continue };
+            let request = owner.get_awaited_request();
+            let Some(request) = request.filter(|it| !it.is_dispensable.get()) else { continue };
             // Equal requests have the same blocking holders, apart from their own visited owners, and
             // the same first blocking waiter.
             let request_key = (request.lock, request.held_modes.get());

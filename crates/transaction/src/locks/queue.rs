@@ -17,6 +17,8 @@ pub(super) struct Request {
     has_sibling: Cell<bool>,
     /// Whether no reservation may delay the request any longer. See [`timeout`](super::timeout).
     pub is_urgent: Cell<bool>,
+    /// Whether the owner soon continues even without the lock, so that its wait is part of no deadlock.
+    pub is_dispensable: Cell<bool>,
 }
 
 /// Lets tests count the holders and waiters that an operation visits.
@@ -33,6 +35,7 @@ impl Request {
             held_modes: Cell::new(held_modes),
             has_sibling: Cell::new(false),
             is_urgent: Cell::new(false),
+            is_dispensable: Cell::new(false),
         }
     }
 

@@ -54,6 +54,24 @@ impl LockTable {
         result.inspect_err(|_| self.release(owner, lock))
     }
 
+    /// Blocks until `owner` holds `lock`, for at most `timeout`, which must be short because nothing
+    /// detects a deadlock meanwhile. The request then stays queued, as after [`enqueue`](Self::enqueue).
+    pub fn wait_for_dispensable_lock(
+        &self,
+        owner: &Rc<LockOwner>,
+        lock: Lock,
+        timeout: Duration,
+        waiter: &dyn LockWaiter,
+    ) -> SqlResult<()> {
+        if self.begin_wait(owner, lock) != Acquisition::Blocked {
+            return Ok(());
+        }
+        owner.get_awaited_request().inspect(|request| request.is_dispensable.set(true));
+        let result = waiter.suspend_session(owner, timeout);
+        owner.awaited.take();
+        result
+    }
+
     fn wait_for_turn(
         &self,
         owner: &Rc<LockOwner>,

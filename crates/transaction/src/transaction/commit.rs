@@ -29,6 +29,7 @@ impl Transaction {
         if !is_serialized_at_commit {
             self.validate_at_snapshot(context)?;
         }
+        self.drain_writers_for_global_change()?;
         let savepoint = self.mark_savepoint();
         let (total_count, applied_count) = self.increments.get_counts();
         loop {

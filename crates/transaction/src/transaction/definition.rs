@@ -17,6 +17,10 @@ use crate::{
 /// several statements could pass both locks to each other for ever.
 const MAINTENANCE_HANDOVER_TIMEOUT: Duration = Duration::from_millis(10);
 
+/// How long the commit of changed code stops new writers, and waits for the open ones. One of those may
+/// be waiting for this very commit, as the connection is on which a migration tool records it.
+const OPEN_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
+
 const SHARED_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::SHARED };
 const EXCLUSIVE_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::EXCLUSIVE };
 
@@ -28,6 +32,8 @@ pub(super) struct DefinitionState {
     has_changed_catalog: Cell<bool>,
     pub has_changed_permanent_object: Cell<bool>,
     has_changed_global_object: Cell<bool>,
+    /// Whether no other writer may be open at the commit.
+    excludes_writers: Cell<bool>,
     /// See [`Transaction::declare_table_copy`].
     pub is_table_copy: Cell<bool>,
     /// The tables whose trees have changed, and whether that has removed their rows.
@@ -66,7 +72,7 @@ impl Transaction {
 
     /// Undoes [`exclude_writers`](Self::exclude_writers), unless DDL needs the lock.
     pub fn admit_writers(&self) {
-        if !self.definition.has_changed_global_object.get() {
+        if !self.definition.excludes_writers.get() {
             self.locks.release_lasting_lock(EXCLUSIVE_DATABASE);
         }
     }
@@ -139,8 +145,21 @@ impl Transaction {
 
     pub(super) fn lock_global_objects(&self) -> SqlResult<()> {
         self.locks.hold_lasting_lock(EXCLUSIVE_DATABASE)?;
-        self.definition.has_changed_global_object.set(true);
+        self.definition.excludes_writers.set(true);
+        self.record_global_change();
         Ok(())
+    }
+
+    pub(super) fn record_global_change(&self) {
+        self.definition.has_changed_global_object.set(true);
+    }
+
+    /// Precedes the commit. A writer that stays open is validated against the change, and may fail.
+    pub(super) fn drain_writers_for_global_change(&self) -> SqlResult<()> {
+        match self.definition.has_changed_global_object.get() {
+            true => self.locks.queue_for_lock(EXCLUSIVE_DATABASE, OPEN_WRITER_TIMEOUT),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn flush_tables(&self, context: &dyn Context) -> SqlResult<()> {

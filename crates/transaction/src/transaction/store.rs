@@ -254,6 +254,10 @@ impl RowStore for Transaction {
         self.lock_global_objects()
     }
 
+    fn record_code_change(&self) {
+        self.record_global_change();
+    }
+
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()> {
         let _access = SharedAccess::begin();
         if let SchemaChange::DropTable(table_id) = change {

@@ -214,6 +214,9 @@ impl Transaction {
             tables: self.reads.borrow().list_used_columns(),
             probed_table_ids: self.reads.borrow().probed_table_ids.iter().copied().collect(),
             code: code.get(),
+            has_earlier_writes: self.is_writer.get()
+                && self.first_write_version.get()
+                    < self.manager.history.borrow().global_definition_version,
             catalog_reads: (!uses_whole_catalog.get()).then(|| catalog_reads.borrow().clone()),
         };
         self.host.has_equal_definitions(definitions, &used)
