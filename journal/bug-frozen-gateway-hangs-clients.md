@@ -10,6 +10,10 @@
 
 A POSIX timer that sends `SIGKILL` needs no second process, and did end a stopped test process. But where nothing restarts the gateway, it would turn each pause into a lasting loss, and where something does, that can also kill it. An eBPF socket filter could drop a frozen gateway's packets and let it resume, but needs `CAP_BPF`; it was not built.
 
-**Not covered.** Without a service manager, or if it is frozen too, nothing on that machine runs that could close the socket.
+**Open.** Without a service manager, or if it is frozen too, clients wait until the gateway resumes.
+
+A second attempt found a way that needs neither privileges nor another process. A client's packets echo the TCP timestamps of the gateway's kernel, so a classic socket filter can drop those whose echo is past a deadline, which a running gateway keeps advancing. In a prototype with a deadline of 3 s, a socket with the printed URL's options ended after 8.2 s. Replacing one filter took 28-33 µs.
+
+It was not adopted. Sessions must survive a pause of 20 s, which the independent history check tests, and P3 needs them ended after about 27 s. That leaves a refresh every 2 s or so: 30% of a core for 20,000 idle connections, and little margin on either side.
 
 **Test.** The case `frozen and supervised` in `tests/drivers/check_timeouts.py`, and `reports_no_progress_while_one_event_loop_is_stalled` in `celldb-transport`.

@@ -154,3 +154,16 @@ The builds of the two columns also differ in other changes, so only the ratios c
 **The cost** is that 53000 can take up to 5 s, once a node has over 500 requests that it cannot serve.
 
 **Not solved.** On a node at a quarter of its speed the script missed its 90% by one point in two runs of three. The 250 refusals a second that remain explain about half of the loss; the rest was not profiled. Latency was normal again 4-6 s after the load dropped, with small pools as with large ones; that includes the 1.5 s for which clients keep their own backlog. Saturated disks were not measured again.
+
+## Whether 0.5 s and the goodput can both hold
+
+A refusal after 0.5 s fixes their rate at twice the number of waiting connections. One build ran `goodput_falls_past_saturation.py` with and without the budget, in turn, on a busy machine. Four more runs gave no result, because their clients started late or their reference was not saturated.
+
+| | Refusals/s | Goodput against the small pool |
+|---|---|---|
+| With the budget | 110-265 | 93%, 90%, 92% |
+| Every refusal after 0.5 s | 1,900-2,140 | 85%, 75%, 67% |
+
+So both cannot hold while the owner's thread answers each refusal, and the budget stays. Refusing in the gateway remains untried.
+
+An independent tester (a model) found that the budget also delayed requests that are never refused: `BEGIN; SET LOCAL statement_timeout = 700`, a `SET`, a ping and an empty `COMMIT` waited 4-5 s. They now go first (`only_statements_that_need_no_database_have_priority`). A queued request that is cancelled still gets 53000 instead of 57014.

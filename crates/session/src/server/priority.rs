@@ -13,9 +13,11 @@ use crate::session::Session;
 
 /// A `BEGIN` with all of its modes is shorter.
 const MAX_BOUNDARY_REQUEST_BYTES: usize = 256;
+/// A `COMMIT` is queued only if its block has not accessed the database.
+const BOUNDARY_KEYWORDS: [&str; 6] = ["BEGIN", "START", "SET", "COMMIT", "END", "ROLLBACK"];
 
 impl QueuedJob {
-    /// Returns whether the request is a login, a cleanup, a `BEGIN` or a `ROLLBACK`.
+    /// Returns whether the request is a login, a cleanup, a ping, a `SET` or a block's boundary.
     pub(super) fn has_priority(&self) -> bool {
         let Self { session, job, .. } = self;
         job.restoration.as_ref().is_some_and(|it| it.state.database_settings.is_none())
@@ -38,8 +40,8 @@ impl QueuedJob {
     }
 }
 
-/// Returns whether `request` only begins or rolls back a block. A transaction thus competes for
-/// admission once, with its first statement.
+/// Returns whether `request` only begins or ends a block, or changes settings. A transaction thus
+/// competes for admission once, with its first statement.
 fn is_boundary_request(session: &Session, request: &[u8]) -> bool {
     let mut parsed_name = None;
     request.len() <= MAX_BOUNDARY_REQUEST_BYTES
@@ -60,8 +62,25 @@ fn is_boundary_request(session: &Session, request: &[u8]) -> bool {
 }
 
 fn is_boundary_text(text: &str) -> bool {
-    let (statement, rest) = text.split_once(';').unwrap_or((text, ""));
-    let keyword = statement.split_ascii_whitespace().next().unwrap_or_default();
-    ["BEGIN", "START", "ROLLBACK"].iter().any(|candidate| keyword.eq_ignore_ascii_case(candidate))
-        && rest.trim_ascii().is_empty()
+    let is_boundary = |keyword: &str| {
+        BOUNDARY_KEYWORDS.iter().any(|candidate| keyword.eq_ignore_ascii_case(candidate))
+    };
+    text.split(';')
+        .filter_map(|statement| statement.split_ascii_whitespace().next())
+        .all(is_boundary)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_statements_that_need_no_database_have_priority() {
+        for text in ["begin", "BEGIN; SET LOCAL statement_timeout = 700;", "COMMIT", "", " ;"] {
+            assert!(is_boundary_text(text), "{text}");
+        }
+        for text in ["SELECT 1", "BEGIN; UPDATE items SET count = 1", "SET a.b = 1; TABLE items"] {
+            assert!(!is_boundary_text(text), "{text}");
+        }
+    }
 }
