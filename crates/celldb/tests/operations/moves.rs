@@ -755,7 +755,7 @@ async fn cancels_rotates_and_deletes_through_old_url() {
 
 #[tokio::test]
 async fn bounds_forwarded_connections_and_closes_those_to_dark_gateway() {
-    let region = TestRegion::start_with(2, |config, _| {
+    let region = TestRegion::start_with(3, |config, _| {
         config.cells[0].settings.max_client_connections = 8;
         config.cells[0].settings.planned_connections = 1.0;
     })
@@ -768,6 +768,8 @@ async fn bounds_forwarded_connections_and_closes_those_to_dark_gateway() {
     let clients = [connect(&url).await.unwrap(), connect(&url).await.unwrap()];
     assert_eq!(connect(&url).await.err().unwrap(), "53300");
     write_value(&other_url, 1).await;
+    region.move_database("other", "cell3").await;
+    assert_eq!(read_value(&other_url).await, Ok(1));
 
     region.region.freeze_node("cell2-gateway-a1").unwrap();
     wait_until("the connections close", async || clients.iter().all(|client| client.is_closed()))

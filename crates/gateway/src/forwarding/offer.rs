@@ -49,10 +49,17 @@ pub struct Forwarder {
     /// The cells to which this gateway has forwarded a session, by name.
     cells: RefCell<HashMap<String, Vec<Rc<RemoteCell>>>>,
     /// By the name of the cell.
-    offer_permits: RefCell<HashMap<String, Rc<OfferPermits>>>,
+    cell_permits: RefCell<HashMap<String, Rc<CellPermits>>>,
     /// A session from before the move takes one if there is any, and needs none.
     session_permits: Semaphore,
     max_session_count: usize,
+}
+
+/// The part of this gateway that no other cell can take from a cell.
+struct CellPermits {
+    /// A session with one of these needs none of [`Forwarder::session_permits`].
+    sessions: Semaphore,
+    offers: OfferPermits,
 }
 
 /// A cell, as one version of the configuration file describes it.
@@ -82,7 +89,7 @@ impl Forwarder {
             node_name: node_name.to_owned(),
             sender_id: SenderId::generate_id(),
             cells: RefCell::default(),
-            offer_permits: RefCell::default(),
+            cell_permits: RefCell::default(),
             session_permits: Semaphore::new(max_session_count),
             max_session_count,
         }
@@ -97,8 +104,10 @@ impl Forwarder {
         client: &mut ClientStream,
         Registration { mailbox, throttle, unsent_ticket, .. }: &Registration,
     ) -> Result<Bytes, ConnectionEnd> {
-        let permit = self.session_permits.try_acquire();
-        if session.is_new() && permit.is_err() {
+        let permits = self.get_cell_permits(&forward.target.cell);
+        let session_permits =
+            [&self.session_permits, &permits.sessions].map(Semaphore::try_acquire);
+        if session.is_new() && session_permits.iter().all(Result::is_err) {
             let error = sql_error!(
                 TOO_MANY_CONNECTIONS,
                 "this gateway forwards {} connections to other cells, which is its limit",
@@ -117,20 +126,18 @@ impl Forwarder {
             forward.target.database,
             credential.map(|credential| credential.current.verifier.salt),
         );
-        let permits =
-            Rc::clone(self.offer_permits.borrow_mut().entry(forward.target.cell).or_default());
         let urgency = Urgency::from_session(&session, !client.get_input().is_empty());
         let mut idle_permit = None;
         if urgency == Urgency::Idle {
             tokio::select! {
                 biased;
-                permit = permits.acquire_permit(urgency) => idle_permit = Some(permit),
+                permit = permits.offers.acquire_permit(urgency) => idle_permit = Some(permit),
                 result = client.read_input() => result?,
             }
         }
         let offer = Offer { database, salt, session, sender: Some(self.sender_id) };
         let RemoteSession { cell, gateway, stream, cancel_key } =
-            match offer_session(&versions, offer, &permits, idle_permit).await {
+            match offer_session(&versions, offer, &permits.offers, idle_permit).await {
                 Ok(remote_session) => remote_session,
                 Err(error) => return Ok(error),
             };
@@ -163,6 +170,15 @@ impl Forwarder {
             () = cell.relay_departure(mailbox, gateway.config.id, cancel_key) => {}
         }
         Ok(Bytes::new())
+    }
+
+    fn get_cell_permits(&self, name: &str) -> Rc<CellPermits> {
+        let create_permits = || {
+            let sessions = Semaphore::new(self.max_session_count.div_ceil(self.config.cells.len()));
+            Rc::new(CellPermits { sessions, offers: OfferPermits::default() })
+        };
+        let mut cell_permits = self.cell_permits.borrow_mut();
+        Rc::clone(cell_permits.entry(name.to_owned()).or_insert_with(create_permits))
     }
 
     /// Returns the versions of the cell `name` in the configuration of this process's start and in
