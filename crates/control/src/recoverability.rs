@@ -42,11 +42,12 @@ fn check_group(
     if last_lsn == Lsn::ZERO {
         return Ok(());
     }
-    let inventories = Vec::from_iter(replicas.iter().map(|(replica, _)| get_inventory(replica)));
-    let reachable_lsn = find_reachable_lsn(&Vec::from_iter(&inventories), last_lsn);
-    let reachable_lsn = reachable_lsn.with_context(|| {
-        format!("no running log node has pages of group {group} that its log continues; {REMEDY}")
-    })?;
+    let inventories = replicas.iter().map(|&(replica, has_map)| find_inventory(replica, has_map));
+    let reachable_lsn = match inventories.collect::<Option<Vec<_>>>() {
+        Some(inventories) => find_reachable_lsn(&Vec::from_iter(&inventories), last_lsn)
+            .with_context(|| describe_missing_pages(group, &inventories))?,
+        None => last_lsn,
+    };
     let generation = replicas.iter().map(|(replica, _)| replica.promised.generation).max();
     let usable_replicas = replicas.iter().filter(|&&(replica, has_map)| {
         // Without the map, only its promise shows that a node has not been replaced by an absent one.
@@ -68,17 +69,32 @@ fn check_group(
     Ok(())
 }
 
-/// Estimates the inventory of a node that has format version 7 or earlier.
-fn get_inventory(replica: &ReplicaStatus) -> ReplicaInventory {
-    replica.inventory.clone().unwrap_or_else(|| ReplicaInventory {
-        record_ranges: Vec::from_iter(
-            (replica.missing_record_count == 0)
-                .then_some((replica.truncate_lsn.next(), replica.last_lsn)),
-        ),
-        pages: replica.applied_lsn.map_or(PageInventory::Absent, |applied_lsn| {
-            PageInventory::Loaded { applied_lsn, max_lsn: applied_lsn }
-        }),
-    })
+fn describe_missing_pages(group: GroupId, inventories: &[ReplicaInventory]) -> String {
+    match inventories.iter().any(|inventory| inventory.pages == PageInventory::Loading) {
+        true => format!("a log node is loading the pages of group {group}; run the command again"),
+        false => {
+            format!(
+                "no running log node has pages of group {group} that its log continues; {REMEDY}"
+            )
+        }
+    }
+}
+
+/// A node of format version 7 or earlier reports no inventory. Its status gives one only if it has no
+/// holes, and has read the cell map, without which it loads no pages.
+fn find_inventory(replica: &ReplicaStatus, has_map: bool) -> Option<ReplicaInventory> {
+    let estimate = || ReplicaInventory {
+        record_ranges: vec![(replica.truncate_lsn.next(), replica.last_lsn)],
+        pages: match replica.applied_lsn {
+            Some(applied_lsn) => PageInventory::Loaded { applied_lsn, max_lsn: applied_lsn },
+            None if replica.has_unverified_pages && replica.copy_progress.is_none() => {
+                PageInventory::Loading
+            }
+            None => PageInventory::Absent,
+        },
+    };
+    let is_status_complete = has_map && replica.missing_record_count == 0;
+    replica.inventory.clone().or_else(|| is_status_complete.then(estimate))
 }
 
 #[cfg(test)]
@@ -90,7 +106,7 @@ mod tests {
     /// A generation, the first and the last record, and the LSNs of the pages.
     type ReplicaCase = (u32, [u64; 2], Option<[u64; 2]>);
 
-    fn check_replicas(replicas: &[ReplicaCase]) -> Result<(), String> {
+    fn build_statuses(replicas: &[ReplicaCase]) -> Vec<LogNodeStatus> {
         let build_status = |&(generation, [first, last], pages): &ReplicaCase| {
             let replica = ReplicaStatus {
                 group: GroupId(1),
@@ -118,8 +134,22 @@ mod tests {
             };
             LogNodeStatus { replicas: vec![replica], ..LogNodeStatus::default() }
         };
-        let statuses = Vec::from_iter(replicas.iter().map(build_status));
-        check_groups(statuses.iter(), 1, true).map_err(|error| error.to_string())
+        replicas.iter().map(build_status).collect()
+    }
+
+    fn check_replicas(replicas: &[ReplicaCase]) -> Result<(), String> {
+        check_groups(build_statuses(replicas).iter(), 1, true).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn node_of_earlier_release_lacks_pages_only_if_it_has_the_map() {
+        for map_version in [0, 1] {
+            let mut statuses = build_statuses(&[(2, [11, 20], None); 3]);
+            for status in &mut statuses {
+                (status.map_version, status.replicas[0].inventory) = (map_version, None);
+            }
+            assert_eq!(check_groups(statuses.iter(), 1, true).is_ok(), map_version == 0);
+        }
     }
 
     #[test]
