@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::history::EpochSpan;
+use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::{MapMessage, ReplicaStatus};
 use celldb_protocol::{CellMap, GroupId, NodeId};
@@ -198,6 +199,7 @@ impl MapChannel {
         }
         // Tail replicas come first, because they serve no page fetches.
         for replicas in replicas.values_mut() {
+            remove_doubtful_spans(replicas);
             replicas.sort_by_key(|(_, replica)| {
                 (!replica.is_owner_live, replica.applied_lsn.is_some())
             });
@@ -236,5 +238,63 @@ impl MapChannel {
             }
         }
         replies
+    }
+}
+
+/// A replica that does not vote may have commits that its group has lost (LOG-7). One that has found
+/// such a fork is `Incomplete`. The others count only while the group has no voter to ask instead.
+fn remove_doubtful_spans(replicas: &mut Replicas) {
+    let has_voter = replicas.iter().any(|(_, replica)| replica.state == ReplicaState::Voting);
+    for (_, replica) in replicas {
+        let is_trusted = match replica.state {
+            ReplicaState::Voting => true,
+            ReplicaState::Recovering | ReplicaState::Retired => !has_voter,
+            ReplicaState::Incomplete => false,
+        };
+        replica.committed_span.take_if(|_| !is_trusted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_protocol::log::ReplicaState::{Incomplete, Recovering, Retired, Voting};
+    use celldb_protocol::{Epoch, Lsn};
+
+    use super::*;
+
+    fn build_status(state: ReplicaState) -> ReplicaStatus {
+        let (epoch, last_lsn) = (Epoch::default(), Lsn(2));
+        ReplicaStatus {
+            group: GroupId(1),
+            state,
+            promised: epoch,
+            is_owner_live: false,
+            owner_progress: None,
+            commit_lsn: last_lsn,
+            last_lsn,
+            committed_span: Some(EpochSpan { epoch, marker_lsn: Lsn(1), last_lsn }),
+            truncate_lsn: Lsn::ZERO,
+            missing_record_count: 0,
+            applied_lsn: None,
+            has_current_pages: false,
+            page_bytes: 0,
+            copy_progress: None,
+            damaged_page_count: 0,
+            has_unverified_pages: false,
+            inventory: None,
+        }
+    }
+
+    #[test]
+    fn ignores_commits_of_replicas_that_may_be_forked() {
+        for (states, expected) in [
+            ([Voting, Incomplete, Recovering], [true, false, false]),
+            ([Voting, Retired, Voting], [true, false, true]),
+            ([Retired, Incomplete, Recovering], [true, false, true]),
+        ] {
+            let mut replicas = states.map(|state| (NodeId(0), build_status(state)));
+            remove_doubtful_spans(&mut replicas);
+            assert_eq!(replicas.map(|(_, replica)| replica.committed_span.is_some()), expected);
+        }
     }
 }
