@@ -49,7 +49,7 @@ pub(crate) enum StoreError {
     /// The store lists the object, but fails every read of it.
     #[error("cannot read archive object {path}: {reason}")]
     Unreadable { path: Path, reason: String },
-    /// Has no source, because the store's own message repeats all causes.
+    /// Has no source, because the message includes all causes.
     #[error("{0}")]
     Unavailable(String),
 }
@@ -132,7 +132,9 @@ impl Store {
             Err(error) => error,
         };
         match (self.is_listed(&path).await, error) {
-            (Ok(true), error) => Err(StoreError::Unreadable { path, reason: error.to_string() }),
+            (Ok(true), error) => {
+                Err(StoreError::Unreadable { path, reason: format_causes(&error) })
+            }
             (is_listed, object_store::Error::NotFound { .. }) => is_listed.map(|_| None),
             (_, error) => Err(error.into()),
         }
@@ -286,8 +288,19 @@ impl StoreError {
 
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {
-        Self::Unavailable(error.to_string())
+        Self::Unavailable(format_causes(&error))
     }
+}
+
+/// The store's errors repeat their causes. Those of its HTTP client, such as an invalid certificate, do not.
+fn format_causes(error: &object_store::Error) -> String {
+    let mut message = error.to_string();
+    for cause in anyhow::Chain::new(error).map(ToString::to_string) {
+        if !message.contains(&cause) {
+            message = format!("{message}: {cause}");
+        }
+    }
+    message
 }
 
 fn encode_object(path: &Path, value: &(impl Serialize + ?Sized)) -> PutPayload {

@@ -57,3 +57,14 @@ async fn finds_no_defect_in_working_stores_and_leaves_no_probe() {
         assert_eq!(store.find_object::<()>("heads/probe").await.unwrap(), None);
     }
 }
+
+#[test]
+fn error_names_each_cause_once() {
+    let source =
+        anyhow::anyhow!("invalid peer certificate").context("error sending request").into();
+    let error = StoreError::from(object_store::Error::Generic { store: "S3", source });
+    assert_eq!(
+        error.to_string(),
+        "Generic S3 error: error sending request: invalid peer certificate"
+    );
+}
