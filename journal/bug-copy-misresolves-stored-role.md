@@ -11,3 +11,5 @@
 **Rejected.** Storing the OID needs a new catalog format, and would not help the archives that exist.
 
 **Test.** `settings_of_copy_select_the_same_roles`, and `check_settings_select_the_same_roles` in `tests/migration/check_roles.py`.
+
+**Regression.** Another independent tester (a model) found that a session's temporary function with `SET role` then failed the restore, since its schema does not exist in the copy. The rewrite skips the `pg_` schemas, and the first test has such a function.

@@ -20,6 +20,7 @@ const LIST_STATEMENTS: &str = "
             ELSE format('ROLE %I', pg_get_userbyid(setrole)) END, unnest(setconfig)
         FROM pg_db_role_setting
         UNION ALL SELECT 'ROUTINE ' || oid::regprocedure::text, unnest(proconfig) FROM pg_proc
+        WHERE pronamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_')
     )
     SELECT format('ALTER %s SET %s = %L', target, name, new_name)
     FROM assignments, renamed_roles, (VALUES ('role'), ('session_authorization')) AS settings (name)

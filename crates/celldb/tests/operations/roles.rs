@@ -126,7 +126,8 @@ async fn settings_of_copy_select_the_same_roles() {
     let definitions = "CREATE ROLE reports; GRANT shop, reports TO clerk;
         ALTER ROLE clerk SET role = shop; ALTER DATABASE shop SET role = shop_readonly;
         CREATE FUNCTION report(int) RETURNS name SET role = reports RETURN current_user;
-        CREATE FUNCTION run() RETURNS name SET role = shop RETURN current_user";
+        CREATE FUNCTION run() RETURNS name SET role = shop RETURN current_user;
+        CREATE FUNCTION pg_temp.run_once() RETURNS name SET role = shop RETURN current_user";
     run_sql(&owner, definitions).await.unwrap();
     let query = "SELECT oid FROM pg_roles, unnest(ARRAY[current_user, report(1), run()])
         WITH ORDINALITY AS users (name, position) WHERE rolname = name ORDER BY position";
