@@ -11,3 +11,21 @@
 **Rejected.** Row triggers on the leaves would also stop a subscription that follows the copy. Waiting for every transaction with an id would fail the cutover beside any long report that fills a temporary table.
 
 **Test.** `check_cutover_blocks_every_write` and `check_open_table_creation_prevents_cutover` in `tests/migration/check_live_import.py`.
+
+## DDL and sequences
+
+Another independent tester (a model) stored rows in a table of `CREATE SCHEMA ... CREATE TABLE`, whose tag the event trigger did not list. The triggers now refuse every command that touches a permanent object, and exempt only subscriptions and the import's own session.
+
+The source also still answered `nextval`, with values that the copy hands out again.
+
+| Option | Verdict |
+|---|---|
+| Revoke the privilege | Owners and superusers ignore that |
+| `default_transaction_read_only` | Open sessions ignore it, and it stops a subscription |
+| Move the source's values far ahead | A failed cutover leaves a gap, which can overflow an `int` column |
+| Lower `MAXVALUE` | It must stay above `MINVALUE` and `START` |
+| An increment beyond the range, without `CYCLE` | Chosen. It keeps the value, and discards the caches of other sessions |
+
+`DROP SCHEMA` must remain the whole undo, so an event trigger restores the increments before it. Without event triggers the sequences are therefore only listed. The undo does not mark a sequence as unused again, because an operator may have set it to the copy's value meanwhile.
+
+`check_cutover_blocks_every_write` shows both.

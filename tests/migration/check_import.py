@@ -53,6 +53,25 @@ SAME_ANSWERS = {
         + DYNAMIC.format("'INSERT INTO area(a) VALUES($1)' USING 1; EXECUTE 'SELECT count(*), ' || 'now()'"),
         ["CALL p()", "TABLE area"],
     ),
+    "dynamic_keywords_and_arguments": (
+        "CREATE TABLE t (a int, b text); INSERT INTO t VALUES (1);"
+        + DYNAMIC.format(
+            "format('UPDATE %I SET b = $1 WHERE a = ANY($2) AND now()::timestamptz(3) IS NOT NULL', 't')"
+            " USING 'area(s)', ARRAY[1]"
+        ),
+        ["CALL p()", "TABLE t"],
+    ),
+    "materialized_views": (
+        f"""{PAYMENTS} CREATE MATERIALIZED VIEW rates AS SELECT 100 / count(*) AS rate FROM payments;
+        CREATE FUNCTION get_rate() RETURNS bigint LANGUAGE sql AS 'TABLE rates';
+        CREATE MATERIALIZED VIEW dependent AS SELECT get_rate()""",
+        ["TABLE rates", "TABLE dependent"],
+    ),
+    "view_that_ends_sessions": (
+        """CREATE VIEW a AS SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname IS NOT NULL;
+        CREATE VIEW b AS SELECT 1""",
+        ["TABLE b"],
+    ),
     "closer_overload": (
         "CREATE FUNCTION concat(text, text) RETURNS text RETURN 'own'",
         ["SELECT concat('a'::text, 'b'::text), concat('a', 'b'), concat(1, 2), concat('a')"],

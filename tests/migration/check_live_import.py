@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
 """Tests `celldb db import --follow` and `--dry-run`. The source needs `wal_level = logical`."""
 
+import json
+import os
 import random
+import signal
 import subprocess
 import sys
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 from itertools import islice, product
@@ -123,7 +126,7 @@ def check_cutover_keeps_every_acknowledged_write(servers: Servers) -> None:
         finally:
             stop.set()
         assert "setting " not in messages, f"the copy has started again: {messages}"
-        assert "note unblocked_sequences: " in messages and "public.entries_id_seq" in messages, messages
+        assert "unblocked_sequences" not in messages, messages
         keys = {key for writer in writers for key in writer.result()}
         assert {row[0] for row in fetch_rows(url, "SELECT key FROM entries")} == keys
         for table in TABLES:
@@ -172,12 +175,14 @@ def check_unreplicated_change_prevents_cutover(servers: Servers) -> None:
 
 
 def check_cutover_refreshes_materialized_views(servers: Servers) -> None:
-    script = f"{PAYMENTS} CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM payments"
+    script = f"""{PAYMENTS} CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM payments;
+        CREATE FUNCTION get_total() RETURNS bigint LANGUAGE sql AS 'TABLE totals';
+        CREATE MATERIALIZED VIEW dependent AS SELECT get_total()"""
     with create_migration(servers, script) as migration:
         with follow_source(migration):
             migration.run_on_source("INSERT INTO payments VALUES (2); REFRESH MATERIALIZED VIEW totals")
         url = migration.run_import("--follow", "--cutover")
-        assert fetch_rows(url, "TABLE totals") == [(2,)]
+        assert fetch_rows(url, "SELECT * FROM totals, dependent") == [(2, 2)]
 
 
 def check_new_difference_needs_acceptance(servers: Servers) -> None:
@@ -199,8 +204,12 @@ def check_failed_cutover_permits_writes(servers: Servers) -> None:
                 process = migration.start_import("--follow", "--cutover", programs=programs)
                 errors = process.communicate()[1]
             assert process.returncode == expected_status and not migration.has_target(), errors
-            with follow_source(migration) if expected_status < 0 else nullcontext():
-                migration.run_on_source("INSERT INTO payments VALUES (2)")
+            # This waits for the end of the import's session.
+            migration.run_on_source(
+                """SELECT pg_advisory_xact_lock(classid::bigint << 32 | objid::bigint)
+                FROM pg_locks WHERE locktype = 'advisory';
+                INSERT INTO payments VALUES (2); CREATE VIEW added AS SELECT 1; DROP VIEW added"""
+            )
             url = migration.run_import("--follow", "--cutover")
             assert fetch_rows(url, "SELECT id FROM payments ORDER BY 1") == [(1,), (2,)]
 
@@ -208,26 +217,42 @@ def check_failed_cutover_permits_writes(servers: Servers) -> None:
 def check_cutover_blocks_every_write(servers: Servers) -> None:
     script = f"""{PAYMENTS} CREATE TABLE entries (id int PRIMARY KEY) PARTITION BY RANGE (id);
         CREATE TABLE middle PARTITION OF entries DEFAULT PARTITION BY RANGE (id);
-        CREATE TABLE leaf PARTITION OF middle DEFAULT"""
-    with create_migration(servers, script) as migration:
-        migration.run_import("--follow", "--cutover")
+        CREATE TABLE leaf PARTITION OF middle DEFAULT; CREATE SEQUENCE unused INCREMENT -2;
+        CREATE SEQUENCE cached CACHE 10 CYCLE; CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)"""
+    calls = [f"SELECT nextval('{name}')" for name in ("unused", "cached", "items_id_seq")]
+    sequences = "SELECT s::text FROM pg_sequence s ORDER BY 1"
+    with (
+        create_migration(servers, script) as migration,
+        psycopg.connect(migration.source_url, autocommit=True) as connection,
+    ):
+        connection.execute(calls[1].encode())
+        expected_sequences = fetch_rows(migration.source_url, sequences)
+        url = migration.run_import("--follow", "--cutover")
+        assert [fetch_rows(url, call) for call in calls] == [[(-1,)], [(11,)], [(1,)]]
         writes = [f"INSERT INTO {table} VALUES (2)" for table in ("payments", "entries", "middle", "leaf")]
         writes += ["CREATE TABLE added AS SELECT 1", "ALTER TABLE payments ALTER id TYPE int USING id + 1"]
-        with psycopg.connect(migration.source_url, autocommit=True) as connection:
-            for role, write in product(("origin", "replica"), writes):
-                connection.execute(f"SET session_replication_role = {role}".encode())
-                with suppress(psycopg.errors.ReadOnlySqlTransaction):
-                    connection.execute(write.encode())
-                    raise AssertionError(f"the source has accepted {write} in the role {role}")
-            connection.execute("CREATE TEMPORARY TABLE report AS TABLE payments")
-            assert get_outcome(connection, "ALTER TABLE payments DISABLE TRIGGER ALL") == "SQLSTATE 25006"
+        definitions = [
+            "CREATE SCHEMA s CREATE TABLE t ()",
+            "CREATE SEQUENCE s",
+            "GRANT SELECT ON payments TO PUBLIC",
+            "DROP TABLE leaf",
+            "DROP SCHEMA IF EXISTS missing",
+            "ALTER TABLE payments DISABLE TRIGGER ALL",
+        ]
+        for role, write in product(("origin", "replica"), writes + definitions):
+            connection.execute(f"SET session_replication_role = {role}".encode())
+            assert get_outcome(connection, write) == "SQLSTATE 25006", f"{write} in the role {role}"
+        assert [get_outcome(connection, call) for call in calls] == ["SQLSTATE 2200H"] * 3
+        connection.execute("CREATE TEMPORARY TABLE report AS TABLE payments; CREATE INDEX ON report (id)")
+        connection.execute("ALTER TABLE report ADD note serial CHECK (note > 0); DROP TABLE report")
         migration.run_db_command("delete", migration.name)
         migration.run_db_command("create", migration.name)
         assert "already exists" in migration.start_import("--follow", "--cutover").communicate()[1]
         migration.run_on_source(
             "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace"
-            f" WHERE nspname ~ '^celldb_import_' \\gexec\n{';'.join(writes[:2] + writes[4:])}"
+            f" WHERE nspname ~ '^celldb_import_' \\gexec\n{';'.join(writes[:2] + writes[4:] + calls)}"
         )
+        assert fetch_rows(migration.source_url, sequences) == expected_sequences
 
 
 @contextmanager
@@ -240,6 +265,22 @@ def delay_pause(migration: Migration) -> Iterator[subprocess.Popen[str]]:
         verifications = (line for line in process.stderr or [] if line.startswith("verified"))
         assert len(list(islice(verifications, 2))) == 2
         yield process
+
+
+def check_cutover_needs_no_control(servers: Servers) -> None:
+    """The wrapper freezes control inside the pause."""
+    nodes = json.loads(servers.config.with_name("nodes.json").read_text())
+    (control_pid,) = (node["pid"] for node in nodes if node["name"] == "control")
+    with create_migration(servers, PAYMENTS) as migration:
+        is_paused = f"psql -XAtc 'TABLE pg_trigger' {migration.source_url} | grep -q ."
+        script = f'if {is_paused}; then kill -STOP {control_pid}; fi; exec $PG_DUMP "$@"'
+        try:
+            with wrap_pg_dump(servers, script) as programs:
+                url = migration.run_import("--follow", "--cutover", programs=programs)
+        finally:
+            os.kill(control_pid, signal.SIGCONT)
+        assert fetch_rows(url, "TABLE payments") == [(1,)]
+        assert migration.run_import("--follow", "--cutover") == url
 
 
 def check_open_table_creation_prevents_cutover(servers: Servers) -> None:
@@ -340,11 +381,12 @@ def check_delete_finds_exact_row_without_key(servers: Servers) -> None:
 def check_member_of_owning_role_cuts_over(servers: Servers) -> None:
     role = f"role_{uuid.uuid4().hex}"
     script = f"""CREATE ROLE {role}_owners; CREATE USER {role} REPLICATION IN ROLE {role}_owners;
-        ALTER DATABASE :DBNAME OWNER TO {role}_owners; SET ROLE {role}_owners; {PAYMENTS}"""
+        ALTER DATABASE :DBNAME OWNER TO {role}_owners; SET ROLE {role}_owners; {PAYMENTS} CREATE SEQUENCE ids"""
     with create_migration(servers, script) as migration:
         member_migration = replace(migration, source_url=f"{migration.source_url}?user={role}")
         member_migration.check_refusal("--accept unblocked_ddl\n", "--follow", "--cutover")
-        url = member_migration.run_import("--follow", "--cutover", "--accept", "unblocked_ddl")
+        url, messages = member_migration.capture_import("--follow", "--cutover", "--accept", "unblocked_ddl")
+        assert "note unblocked_sequences: " in messages and "public.ids" in messages, messages
         assert fetch_rows(url, "TABLE payments") == [(1,)]
     servers.run_psql(servers.postgres_url, f"DROP ROLE {role}, {role}_owners")
 
@@ -394,6 +436,7 @@ def main() -> int:
         check_new_difference_needs_acceptance,
         check_failed_cutover_permits_writes,
         check_cutover_blocks_every_write,
+        check_cutover_needs_no_control,
         check_open_table_creation_prevents_cutover,
         check_change_after_verification_prevents_cutover,
         check_access_or_setting_change_prevents_cutover,

@@ -5,13 +5,15 @@
 
 use anyhow::{Context, bail};
 use celldb_config::RegionConfig;
+use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::DatabaseId;
+use celldb_protocol::map_service::MapChange;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::DatabaseLocation;
 use crate::api::{Reply, Request};
 use crate::client::send_request;
+use crate::{DatabaseLocation, Membership};
 
 #[derive(Serialize, Deserialize)]
 pub struct StagedDatabase {
@@ -94,6 +96,17 @@ impl StagedDatabase {
 
     pub async fn publish(&self, config: &RegionConfig) -> anyhow::Result<()> {
         send_request(config, Request::Publish(self.location.clone())).await.map(drop)
+    }
+
+    /// Like [`Self::publish`], through the owner of the cell's map. Control discards the mark of
+    /// [`Self::protect`] at its next publication in that cell.
+    pub async fn publish_without_control(&self, config: &RegionConfig) -> anyhow::Result<()> {
+        let (config, DatabaseLocation { cell, id, .. }) = (config.clone(), self.location.clone());
+        let publish = async move || {
+            let mut editor = Membership::connect(&config, config.get_cell(&cell)?)?;
+            editor.change_map(MapChange::PublishDatabase(id)).await.map(drop)
+        };
+        run_on_event_loop(publish).await?
     }
 
     /// Afterwards it can never be published, unless it has been already.

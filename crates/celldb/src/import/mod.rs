@@ -6,6 +6,7 @@ mod data;
 mod differences;
 mod dynamic_sql;
 mod live;
+mod materialized_views;
 mod objects;
 mod schema;
 mod settings;
@@ -22,7 +23,6 @@ use anyhow::{Context, anyhow};
 use celldb_config::RegionConfig;
 use celldb_control::{StagedDatabase, StagingConflict, create_database_atomically, find_url};
 use celldb_placement::validate_database_name;
-use tokio_postgres::Client;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::data::Snapshot;
@@ -128,9 +128,8 @@ async fn load_snapshot(
     staged: &StagedDatabase,
     obstacles: &mut Obstacles<'_>,
 ) -> anyhow::Result<()> {
-    let target = connect_to_database(config, &staged.url).await?;
     let snapshot = Snapshot::begin(source).await?;
-    copy_database(source, settings, &snapshot, &target, obstacles).await
+    copy_database(config, source, settings, &snapshot, &staged.url, obstacles).await
 }
 
 /// Every local user can read the arguments of a process. If `url` is among them, this replaces the
@@ -151,12 +150,14 @@ fn move_url_to_environment(url: &str) -> anyhow::Result<()> {
 }
 
 async fn copy_database(
+    config: &RegionConfig,
     source: &mut Source,
     settings: &SourceSettings,
     snapshot: &Snapshot,
-    target: &Client,
+    url: &str,
     obstacles: &mut Obstacles<'_>,
 ) -> anyhow::Result<()> {
+    let target = &connect_to_database(config, url).await?;
     live::check_not_cut_over(source).await.or_else(|error| obstacles.record(error))?;
     let mut before_data =
         Script::parse(&source.dump_section(&snapshot.id, "pre-data").await?, obstacles)?;
@@ -176,6 +177,7 @@ async fn copy_database(
     differences.extend(versions::compare_versions(source, &[&before_data, &after_data]).await?);
     differences.extend(after_data.add_access_statements(source).await?);
     after_data.restore_key_order(source).await?;
+    let refreshes = after_data.take_refreshes();
     obstacles.check_differences(&differences)?;
 
     let load_settings = settings.format_load_settings(&differences);
@@ -192,7 +194,11 @@ async fn copy_database(
     let digests = snapshot.copy_tables(source, target).await?;
     snapshot.copy_sequences(source, target).await?;
     after_data.run_statements(target, obstacles).await?;
-    obstacles.check_differences(&objects::check_views(source, target, &load_settings).await?)?;
+    // The functions of a view may rely on the application's search path.
+    target.batch_execute(&format!("RESET search_path; {load_settings}")).await?;
+    let errors = materialized_views::refresh_views(target, refreshes).await?;
+    errors.into_iter().try_for_each(Err)?;
     snapshot.verify_tables(target, &digests).await?;
-    data::continue_transaction_ids(source, target).await.map(drop)
+    data::continue_transaction_ids(source, target).await?;
+    obstacles.check_differences(&objects::check_views(config, source, url, &load_settings).await?)
 }

@@ -1,5 +1,6 @@
 //! Finds the objects of the source that would behave differently in the copy.
 
+use celldb_config::RegionConfig;
 use serde::Deserialize;
 use tokio_postgres::Client;
 
@@ -9,6 +10,7 @@ use super::schema::Script;
 use super::source::Source;
 use super::versions::{OWN_VERSION, read_major_version};
 use crate::definition_text::has_any_word;
+use crate::sql_client::connect_to_database;
 
 const OMITTED_OBJECTS: &str = include_str!("omitted_objects.sql");
 const PRIVILEGES: &str = include_str!("privileges.sql");
@@ -108,21 +110,32 @@ pub async fn check_definitions(
     Ok(differences.into_iter().flatten().collect())
 }
 
-/// Reads each view of `target`, whose rows are loaded, to find the refusals that depend on a row. If
-/// the source has another version, a value that it accepts may also be invalid in celldb.
+/// Reads each view at `url`, whose rows are loaded, to find the refusals that depend on a row. If the
+/// source has another version, a value that it accepts may also be invalid in celldb.
+///
+/// A view's functions may end any session of the copy, so the caller must not use an earlier one.
 pub async fn check_views(
+    config: &RegionConfig,
     source: &mut Source,
-    target: &Client,
+    url: &str,
     load_settings: &str,
 ) -> anyhow::Result<Vec<Difference>> {
     let has_other_version = read_major_version(source).await? != OWN_VERSION;
     let (mut refusals, mut invalid_values, mut unread_views) = (Vec::new(), Vec::new(), Vec::new());
-    target.batch_execute(load_settings).await?;
+    let connect = async || {
+        let target = connect_to_database(config, url).await?;
+        target.batch_execute(load_settings).await.map(|()| target).map_err(anyhow::Error::from)
+    };
+    let mut target = connect().await?;
     for row in target.query(VIEWS, &[]).await? {
         let name: &str = row.try_get(0)?;
         let scan = format!("{BEGIN_VIEW_SCAN}; SELECT pg_catalog.count((v.*)::text) FROM {name} v");
         let error = target.batch_execute(&scan).await.err();
-        target.batch_execute("ROLLBACK").await?;
+        if target.batch_execute("ROLLBACK").await.is_err() {
+            unread_views.push(format!("view {name}: the session has ended"));
+            target = connect().await?;
+            continue;
+        }
         let Some(error) = error.as_ref().and_then(|error| error.as_db_error()) else { continue };
         let description = format!("view {name}: {}", error.message());
         match error.code().code() {

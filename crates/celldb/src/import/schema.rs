@@ -148,6 +148,11 @@ impl Script {
         Ok(())
     }
 
+    /// Removes the statements that fill materialized views, which need the rows.
+    pub fn take_refreshes(&mut self) -> Vec<String> {
+        self.statements.extract_if(.., |statement| statement.starts_with("REFRESH ")).collect()
+    }
+
     /// Returns the first line of each statement that `is_match` accepts, apart from comments.
     pub fn find_statements(&self, is_match: impl Fn(&str) -> bool) -> Vec<String> {
         let statements = self

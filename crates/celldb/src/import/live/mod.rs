@@ -13,15 +13,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use celldb_config::RegionConfig;
 use celldb_control::{StagedDatabase, StagingConflict, find_url};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use self::follower::{DROP_STATE, Follower, create_state, has_state};
 use self::publisher::{Publisher, parse_lsn};
 pub use self::publisher::{check_not_cut_over, list_obstacles, list_unblocked_writes};
-use self::source_state::DefinitionDigest;
+use self::source_state::{DefinitionDigest, POPULATED_VIEWS};
 use super::data::{SOURCE_SETTINGS, Snapshot, continue_transaction_ids};
 use super::differences::Obstacles;
+use super::materialized_views::refresh_views;
 use super::objects::list_omitted_objects;
 use super::settings::SourceSettings;
 use super::source::Source;
@@ -31,14 +32,13 @@ use crate::sql_client::{connect_to_database, connect_with_heartbeats};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The cutover begins once catching up takes less than this.
 const MAX_CUTOVER_LAG: Duration = Duration::from_secs(1);
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(3);
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Overrides the settings that the import has copied.
 const PREPARE_TARGET: &str = "SET idle_in_transaction_session_timeout = 0;
     SET default_transaction_isolation = 'read committed'";
 const READ_ID_OFFSET: &str =
     "SELECT pg_catalog.current_setting('celldb.transaction_id_offset', true)";
-const LIST_MATERIALIZED_VIEWS: &str = "SELECT oid::regclass::text FROM pg_catalog.pg_class c
-    WHERE relkind = 'm' AND relispopulated ORDER BY c.oid";
 /// The cutover relies on its own commits for flushing those of others.
 const PREPARE_SOURCE: &str = "SET client_min_messages = warning; SET synchronous_commit = local";
 
@@ -86,7 +86,7 @@ impl<'a> LiveImport<'a> {
         target.batch_execute(PREPARE_TARGET).await?;
         let pause_start_time = self.follow_until_cutover(&staged, &target).await?;
         let deadline = Instant::now() + PUBLICATION_TIMEOUT;
-        while let Err(error) = staged.publish(self.config).await {
+        while let Err(error) = publish_copy(self.config, &staged).await {
             if Instant::now() >= deadline {
                 return Err(error.context("the source refuses writes; run the command again"));
             }
@@ -169,8 +169,9 @@ impl<'a> LiveImport<'a> {
         let exported = publisher.export_snapshot(source).await?;
         let snapshot = Snapshot::import(source, &exported.id).await?;
         let digest = DefinitionDigest::read(publisher, source, settings, Some(&exported)).await?;
+        let obstacles = &mut Obstacles::new(arguments);
+        copy_database(config, source, settings, &snapshot, &staged.url, obstacles).await?;
         let target = connect_to_database(config, &staged.url).await?;
-        copy_database(source, settings, &snapshot, &target, &mut Obstacles::new(arguments)).await?;
         let end_lsn = source.run_statements("COMMIT; SELECT pg_current_wal_insert_lsn()").await?;
         let lsn = exported.lsn;
         publisher.create_slot(source, exported).await?;
@@ -203,14 +204,13 @@ impl<'a> LiveImport<'a> {
         let reader = connect_to_database(config, &staged.url).await?;
         reader.batch_execute(PREPARE_TARGET).await?;
         snapshot.verify_tables(&reader, &digests).await?;
-        refresh_materialized_views(config, &staged.url).await?;
+        refresh_materialized_views(config, arguments, source, &staged.url).await?;
 
         let mut start_time = None;
         while start_time.is_none_or(|time: Instant| time.elapsed() > MAX_CUTOVER_LAG) {
             start_time = Some(Instant::now());
             follower.catch_up(source).await?;
         }
-        // Only control can end the pause.
         let current = StagedDatabase::find(config, &arguments.name).await?;
         ensure!(
             current.is_some_and(|current| current.location == staged.location),
@@ -223,6 +223,7 @@ impl<'a> LiveImport<'a> {
             follower.check_definitions(source, None).await?.check_equal(&verified_versions)?;
             // A dump of the schema omits these, so it does not show new ones.
             Obstacles::new(arguments).check_differences(&list_omitted_objects(source).await?)?;
+            publisher.begin_sequence_block(source).await?;
             snapshot.copy_sequences(source, target).await?;
             let offset = continue_transaction_ids(source, target).await?;
             target.batch_execute(DROP_STATE).await?;
@@ -236,21 +237,38 @@ impl<'a> LiveImport<'a> {
             publisher.permit_writes(source).await
         };
         undo.await.with_context(|| {
-            format!("{error:#}; the source may refuse writes until the next run")
+            format!("{error:#}; the next run removes the cutover's triggers from the source")
         })?;
         bail!("{error:#}; the source accepts writes again")
     }
 }
 
-/// The source publishes no rows of them. They have been created in the order of their dependencies.
-async fn refresh_materialized_views(config: &RegionConfig, url: &str) -> anyhow::Result<()> {
+/// The source refuses writes until this succeeds, so it does not depend on control.
+async fn publish_copy(config: &RegionConfig, staged: &StagedDatabase) -> anyhow::Result<()> {
+    match timeout(CONTROL_TIMEOUT, staged.publish(config)).await {
+        Ok(Ok(())) => Ok(()),
+        _ => staged.publish_without_control(config).await,
+    }
+}
+
+/// The source publishes no rows of them. All are emptied first, so that none reads the old rows of another.
+async fn refresh_materialized_views(
+    config: &RegionConfig,
+    arguments: &ImportArgs,
+    source: &mut Source,
+    url: &str,
+) -> anyhow::Result<()> {
+    let names = source.run_statements(POPULATED_VIEWS).await?;
+    let statements =
+        Vec::from_iter(names.lines().map(|name| format!("REFRESH MATERIALIZED VIEW {name}")));
     let client = connect_to_database(config, url).await?;
     client.batch_execute(PREPARE_TARGET).await?;
-    for row in client.query(LIST_MATERIALIZED_VIEWS, &[]).await? {
-        let name: &str = row.get(0);
-        client.batch_execute(&format!("REFRESH MATERIALIZED VIEW {name}")).await?;
+    for statement in &statements {
+        client.batch_execute(&format!("{statement} WITH NO DATA")).await?;
     }
-    Ok(())
+    let mut errors = refresh_views(&client, statements).await?;
+    errors.retain(|_| !arguments.accept.iter().any(|name| name == "unpopulated_views"));
+    errors.into_iter().try_for_each(Err)
 }
 
 /// Also excludes other runs for as long as the connection lasts.

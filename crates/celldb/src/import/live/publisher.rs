@@ -33,7 +33,7 @@ const PROBE_EVENT_TRIGGERS: &str = "BEGIN;
         OR EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'celldb_probe');
     ROLLBACK";
 const LIST_SEQUENCES: &str = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S'
-    AND relpersistence <> 't' ORDER BY 1";
+    AND relpersistence <> 't' AND relnamespace::regnamespace::text !~ '^celldb_import_'";
 /// The longest that writers of one table queue behind the cutover.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '3s'";
 
@@ -64,10 +64,13 @@ pub async fn list_obstacles(source: &mut Source) -> anyhow::Result<Vec<String>> 
 pub async fn list_unblocked_writes(source: &mut Source) -> anyhow::Result<Vec<Difference>> {
     let has_event_triggers = source.run_statements(PROBE_EVENT_TRIGGERS).await? == "t";
     let description = "the role of the URL cannot create event triggers, so after the cutover the source \
-        still accepts CREATE TABLE, writes to such a table, and ALTER TABLE; stop the jobs that run them";
+        still accepts DDL, writes to a new table, and nextval; stop the jobs that run them";
     let definitions =
         (!has_event_triggers).then(|| Difference::new("unblocked_ddl", description.to_owned()));
-    let names = source.run_statements(LIST_SEQUENCES).await?.lines().map(str::to_owned).collect();
+    let query = format!(
+        "{LIST_SEQUENCES} AND NOT ({has_event_triggers} AND pg_has_role(relowner, 'USAGE')) ORDER BY 1"
+    );
+    let names = source.run_statements(&query).await?.lines().map(str::to_owned).collect();
     let summary =
         "after the cutover, the source still answers nextval for these, with the copy's values";
     let sequences = describe_list("unblocked_sequences", summary, names).map(Difference::into_note);
@@ -100,9 +103,13 @@ impl Publisher {
         }
     }
 
+    /// Also exempts the session from the event triggers of `write_block.sql`.
     pub async fn lock_import(&self, source: &mut Source) -> anyhow::Result<()> {
-        let key = format!("hashtextextended('{}', 0)", self.name);
-        let statements = format!("BEGIN; {LOCK_TIMEOUT}; SELECT pg_advisory_lock({key}); COMMIT");
+        let name = &self.name;
+        let statements = format!(
+            "BEGIN; {LOCK_TIMEOUT}; SELECT pg_advisory_lock(hashtextextended('{name}', 0)); COMMIT;
+            SET celldb.import = {name}"
+        );
         source
             .run_statements(&statements)
             .await
@@ -177,13 +184,25 @@ impl Publisher {
             .context("cannot stop the source's writes")
     }
 
+    /// Begins a transaction that locks the sequences. Once [`Self::confirm_cutover`] has committed it,
+    /// `nextval` fails.
+    pub async fn begin_sequence_block(&self, source: &mut Source) -> anyhow::Result<()> {
+        let block = include_str!("sequence_block.sql").replace("{name}", &self.name);
+        let statements = format!("BEGIN; {LOCK_TIMEOUT}; {block}");
+        source
+            .run_statements(&statements)
+            .await
+            .map(drop)
+            .context("cannot stop the source's sequences")
+    }
+
     pub async fn is_refusing_writes(&self, source: &mut Source) -> anyhow::Result<bool> {
         let query = format!("SELECT 1 FROM pg_namespace WHERE nspname = '{}'", self.name);
         Ok(!source.run_statements(&query).await?.is_empty())
     }
 
-    /// Fails unless each table still refuses writes. Then records the `transaction_id_offset` of the
-    /// copy, which tells it from any other database of its name.
+    /// Fails unless each table still refuses writes. Then makes the block outlast this session, and
+    /// records the `transaction_id_offset` of the copy, which tells it from any other database of its name.
     pub async fn confirm_cutover(&self, source: &mut Source, offset: u64) -> anyhow::Result<()> {
         let name = &self.name;
         let query = format!(
@@ -196,7 +215,13 @@ impl Publisher {
             tables.is_empty(),
             "the cutover's triggers are gone or disabled on {tables}"
         );
-        source.run_statements(&format!("COMMENT ON SCHEMA {name} IS '{offset}'")).await.map(drop)
+        // An unused sequence would return its first value without adding the increment.
+        let statements = format!(
+            "SELECT format('SELECT setval(%s, last_value) FROM %s WHERE NOT is_called', seqrelid, seqrelid::regclass)
+            FROM pg_sequence WHERE seqincrement IN (9223372036854775807, -9223372036854775808) \\gexec
+            COMMENT ON SCHEMA {name} IS '{offset}'; SELECT nextval('{name}.confirmation'); COMMIT"
+        );
+        source.run_statements(&statements).await.map(drop)
     }
 
     /// Returns whether a cutover has been confirmed for a copy with `transaction_id_offset`.
@@ -215,7 +240,8 @@ impl Publisher {
         }
         let name = &self.name;
         let statements = format!(
-            "CREATE OR REPLACE FUNCTION {name}.refuse_write() RETURNS trigger LANGUAGE plpgsql
+            "SELECT 'SELECT {name}.permit_nextval()' WHERE to_regproc('{name}.permit_nextval') IS NOT NULL \\gexec
+            CREATE OR REPLACE FUNCTION {name}.refuse_write() RETURNS trigger LANGUAGE plpgsql
                 AS 'BEGIN RETURN NULL; END';
             DROP FUNCTION IF EXISTS {name}.refuse_definition() CASCADE;
             SELECT format('SET lock_timeout = 3000; DROP TRIGGER {name} ON %s; SET lock_timeout = 0',

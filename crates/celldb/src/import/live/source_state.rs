@@ -18,7 +18,7 @@ const ACCESS_CHANGE: &str = "the source's roles, owners or privileges have chang
 const SETTING_CHANGE: &str = "the source's settings have changed since the copy; \
     run the import with --cancel, and then again";
 
-const POPULATED_VIEWS: &str =
+pub const POPULATED_VIEWS: &str =
     "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY 1";
 
 /// A digest of everything that the first copy takes from the source, apart from rows and sequences.
