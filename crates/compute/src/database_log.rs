@@ -110,6 +110,7 @@ impl DatabaseLog for DatabaseLogHandle {
         let admit = match kind {
             CommitKind::Ordinary => WriteAdmission::admit_commit,
             CommitKind::Freeing => WriteAdmission::admit_freeing_commit,
+            CommitKind::Cleanup => WriteAdmission::admit_cleanup_commit,
             CommitKind::MigrationMarker => WriteAdmission::admit_migration_marker,
             CommitKind::MarkerRemoval => WriteAdmission::admit_marker_removal,
         };

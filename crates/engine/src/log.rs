@@ -32,8 +32,11 @@ impl From<LogError> for SqlError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommitKind {
     Ordinary,
-    /// It frees far more pages than it writes, or zeroes free pages.
+    /// It frees far more pages than it writes, or lets a later commit do so.
     Freeing,
+    /// It deletes confirmed changes or zeroes free pages. Nobody waits for it, so it leaves a part of
+    /// the space to `Freeing` commits.
+    Cleanup,
     /// A header that passes sessions to the next owner.
     MigrationMarker,
     /// The header with which that owner opens the database again.

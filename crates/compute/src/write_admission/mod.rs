@@ -15,6 +15,7 @@ use celldb_replication::{Capacity, TICK_INTERVAL, Writer};
 use self::load_budget::LoadBudget;
 pub(crate) use self::log_quota::LogQuota;
 pub(crate) use self::reserve_budget::ReserveBudget;
+use self::reserve_budget::{MAX_CLEANUP_BYTES, MAX_FREEING_BYTES};
 use self::space_throttle::{RateLimit, SpaceThrottle};
 use crate::group_log::GroupLog;
 use crate::log_client::LogClient;
@@ -92,10 +93,23 @@ impl WriteAdmission {
     /// Like [`Self::admit_commit`], for a commit that frees pages. It may use the replicas' headroom,
     /// and a bounded part of their reserve.
     pub fn admit_freeing_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
+        self.admit_to_reserve(log, payload, MAX_FREEING_BYTES)
+    }
+
+    pub fn admit_cleanup_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
+        self.admit_to_reserve(log, payload, MAX_CLEANUP_BYTES)
+    }
+
+    fn admit_to_reserve(
+        &self,
+        log: &GroupLog,
+        payload: &[u8],
+        max_bytes: usize,
+    ) -> Result<(), LogError> {
         let size_mib = get_required_mib(log, payload.len());
         check_disk_space(log, |writer| writer.has_reserve_space(size_mib))?;
         check_disk_space(log, |writer| {
-            log.reserve_budget.try_charge_freeing(payload.len(), writer)
+            log.reserve_budget.try_charge_freeing(payload.len(), max_bytes, writer)
         })?;
         self.charge_commit(log, payload);
         Ok(())
@@ -310,8 +324,10 @@ mod tests {
                 writer.append(vec![0].into());
                 commit_with_checkpoint(&mut writer, true, checkpoint_lsn);
             }
-            let commits = (0..100).filter(|_| budget.try_charge_freeing(1 << 20, &writer));
-            assert_eq!(commits.count(), if has_checkpoint { 8 } else { 0 });
+            let commit_counts = [MAX_CLEANUP_BYTES, MAX_FREEING_BYTES].map(|max_bytes| {
+                (0..100).filter(|_| budget.try_charge_freeing(1 << 20, max_bytes, &writer)).count()
+            });
+            assert_eq!(commit_counts, if has_checkpoint { [8, 2] } else { [0, 0] });
         }
     }
 

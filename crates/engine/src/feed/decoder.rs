@@ -28,7 +28,7 @@ pub struct FeedMessage {
 pub(super) struct Decoder {
     /// Always at the end of a chunk, or at the start of a transaction.
     pub position: StreamPosition,
-    options: OutputOptions,
+    pub options: OutputOptions,
     time_zone: TimeZone,
     /// The last description of each table that the consumer has.
     relations: FxHashMap<u32, Vec<Message>>,

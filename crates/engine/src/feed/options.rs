@@ -10,8 +10,9 @@ const MAX_PROTOCOL_VERSION: u32 = 3;
 #[derive(Clone, Debug, Default)]
 pub struct OutputOptions {
     pub(super) publication_names: Vec<String>,
-    /// Those that the names have at the start of the stream, so that a renaming leaves no gap.
-    pub(super) publication_ids: Vec<u32>,
+    /// Those that the names have at the start of the stream, so that a renaming leaves no gap. It is
+    /// empty until then, unless an earlier owner has started the stream.
+    pub publication_ids: Vec<u32>,
     pub(super) is_binary: bool,
 }
 

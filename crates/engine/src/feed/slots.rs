@@ -16,10 +16,10 @@ use celldb_transaction::locks::{Acquisition, Lock};
 use super::append::{append_transaction, skip_to_clock};
 use super::format::{Entry, Head, Slot, find_row};
 use super::{AppendOutcome, ExportedSnapshot, FeedState};
-use crate::Session;
 use crate::pages::{CommitPages, PageView};
 use crate::session::SessionState;
 use crate::storage::{DatabaseStorage, StorageCommitter};
+use crate::{CommitKind, Session};
 
 /// Each commit to a published table reads and writes all slots.
 const MAX_SLOT_COUNT: usize = 16;
@@ -87,15 +87,18 @@ fn create_resynchronization_error(message: String, detail: &str) -> SqlError {
 }
 
 impl FeedView {
-    /// Fails if `lsn`, the position of a consumer of `slot`, belongs to another history (FEED-3).
-    pub fn check_position(&self, slot: &Slot, lsn: u64) -> SqlResult<()> {
-        let is_known = match lsn {
-            0 => true,
-            _ if lsn <= slot.confirmed_lsn => lsn >= slot.creation_lsn,
-            _ => find_row::<Entry>(&self.pages, self.root, lsn)?
-                .is_some_and(|(_, entry)| entry.transaction.start_lsn <= lsn),
+    /// Returns the position in the feed that a consumer of `slot` means by `lsn`. The protocol lets it
+    /// name the next byte instead. Fails if `lsn` belongs to another history (FEED-3).
+    pub fn resolve_position(&self, slot: &Slot, lsn: u64) -> SqlResult<u64> {
+        let is_known = |lsn| match lsn <= slot.confirmed_lsn {
+            true => Ok(lsn >= slot.creation_lsn),
+            false => find_row::<Entry>(&self.pages, self.root, lsn)
+                .map(|row| row.is_some_and(|(_, entry)| entry.transaction.start_lsn <= lsn)),
         };
-        is_known.then_some(()).ok_or_else(|| {
+        if lsn == 0 || is_known(lsn)? {
+            return Ok(lsn);
+        }
+        is_known(lsn - 1)?.then_some(lsn - 1).ok_or_else(|| {
             create_resynchronization_error(
                 format!("position {} is not in the history of replication slot \"{}\"", PgLsn(lsn), slot.name),
                 "The consumer is older than the slot, or has received changes that a restore or a rollback has undone.",
@@ -163,15 +166,15 @@ impl SessionState {
         Ok(FeedView { pages: snapshot.pages, root, head, catalog })
     }
 
-    /// Commits `change`, and does not yield after that. Nearly full disks accept one that `releases_space`.
+    /// Commits `change`, and does not yield after that.
     fn change_slots(
         &self,
-        releases_space: bool,
+        kind: CommitKind,
         mut change: impl FnMut(&mut CommitPages, PageId, &mut Head) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let (storage, mut outcome) = (self.open_feed_storage()?, AppendOutcome::default());
         let committer = StorageCommitter::new(&storage, None, &|| Ok(()));
-        committer.with_space_release(releases_space).commit_system_change(|writer| {
+        committer.with_kind(kind).commit_system_change(|writer| {
             let root = writer.open_system_tree(SystemTree::ChangeFeed)?;
             let pages = writer.get_pages_mut();
             let mut head = Head::read(pages, root)?;
@@ -321,7 +324,7 @@ impl SessionState {
             });
             Ok(())
         };
-        let result = admission.and_then(|()| self.change_slots(false, add_slot));
+        let result = admission.and_then(|()| self.change_slots(CommitKind::Ordinary, add_slot));
         // Nothing has yielded since the commit.
         let snapshot = result.and_then(|()| self.database.export_head(&self.interrupt));
         self.release_lock(Lock::MAINTENANCE);
@@ -343,7 +346,7 @@ impl SessionState {
         };
         self.context.prepare_signal()?;
         self.open_feed()?.head.get_slot(name)?;
-        self.change_slots(true, |_, _, head| {
+        self.change_slots(CommitKind::Freeing, |_, _, head| {
             head.slots.retain(|slot| slot.name != name);
             Ok(())
         })?;
@@ -363,13 +366,13 @@ impl SessionState {
                 PgLsn(slot.confirmed_lsn)
             ));
         }
-        view.check_position(slot, lsn)?;
+        let lsn = view.resolve_position(slot, lsn)?;
         drop(view);
         self.commit_confirmation(&hold, lsn).map(|()| PgLsn(lsn))
     }
 
     pub(super) fn commit_confirmation(&self, hold: &SlotHold, lsn: u64) -> SqlResult<()> {
-        self.change_slots(true, |pages, root, head| {
+        self.change_slots(CommitKind::Freeing, |pages, root, head| {
             confirm_slot(pages, root, head, &hold.name, lsn)
         })
     }

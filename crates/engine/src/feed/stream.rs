@@ -36,15 +36,15 @@ impl SessionState {
         view: &FeedView,
         slot_name: &str,
         lsn: u64,
-        options: OutputOptions,
+        mut options: OutputOptions,
     ) -> SqlResult<Decoder> {
         let slot = view.head.get_valid_slot(slot_name)?;
-        view.check_position(slot, lsn)?;
-        let ids = options
-            .publication_names
-            .iter()
-            .map(|name| Ok(view.catalog.resolve_publication(name)?.id));
-        let options = OutputOptions { publication_ids: ids.collect::<SqlResult<_>>()?, ..options };
+        let lsn = view.resolve_position(slot, lsn)?;
+        if options.publication_ids.is_empty() {
+            for name in &options.publication_names {
+                options.publication_ids.push(view.catalog.resolve_publication(name)?.id);
+            }
+        }
         let position = Decoder::find_start(view, lsn.max(slot.confirmed_lsn))?;
         Ok(Decoder::new(position, options, self.context.get_time_zone(), view.catalog.clone()))
     }
@@ -133,6 +133,10 @@ impl ChangeStream {
         self.decoder.position
     }
 
+    pub fn get_publication_ids(&self) -> &[u32] {
+        &self.decoder.options.publication_ids
+    }
+
     /// Returns whether the consumer has yet to confirm something that it has been sent.
     pub fn has_unconfirmed_changes(&self) -> bool {
         self.confirmed_lsn < self.decoder.position.lsn
@@ -174,7 +178,7 @@ impl ChangeStream {
         session.run_feed_operation(|| {
             if lsn > sent_lsn {
                 let view = session.0.open_feed()?;
-                view.check_position(view.head.get_valid_slot(&self.hold.name)?, lsn)?;
+                view.resolve_position(view.head.get_valid_slot(&self.hold.name)?, lsn)?;
             }
             if lsn.min(sent_lsn) > self.confirmed_lsn {
                 session.0.commit_confirmation(&self.hold, lsn.min(sent_lsn))?;

@@ -8,6 +8,7 @@ use celldb_sql_catalog::physical::{Directory, SystemTree};
 use celldb_sql_types::SqlResult;
 
 use super::format::{Chunk, Entry, EntryBody, Head, convert_key, find_row};
+use crate::CommitKind;
 use crate::coroutine::run_coroutine;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
@@ -70,7 +71,7 @@ impl DatabaseState {
                 return Ok(());
             }
             StorageCommitter::new(&storage, None, &|| Ok(()))
-                .with_space_release(true)
+                .with_kind(CommitKind::Cleanup)
                 .commit_system_change(|writer| delete_rows(writer.get_pages_mut(), &deletions))?;
             interrupt.check()?;
         }

@@ -27,8 +27,8 @@ pub(crate) struct EncodedOverlay {
     page_count: u32,
     /// Each with the offset of its trailer in `encoder`.
     pages: Vec<(PageNumber, Arc<Page>, usize)>,
-    /// Whether it lets a later commit free pages.
-    pub(super) releases_space: bool,
+    /// An ordinary commit may still count as freeing.
+    pub(super) kind: CommitKind,
 }
 
 impl Snapshot {
@@ -69,7 +69,7 @@ impl Snapshot {
                 );
             }
         }
-        Ok(EncodedOverlay { encoder, page_count, pages, releases_space: false })
+        Ok(EncodedOverlay { encoder, page_count, pages, kind: CommitKind::Ordinary })
     }
 
     /// Returns this snapshot's version of every page that `overlay` replaces. This blocks when such a
@@ -119,7 +119,7 @@ impl PageStore {
         let freed_page_count: usize = (overlay.pages.iter())
             .map(|(page_number, page, _)| self.reclaimer.count_freed_pages(*page_number, page))
             .sum();
-        overlay.releases_space
+        overlay.kind != CommitKind::Ordinary
             || freed_page_count > MIN_FREED_TO_WRITTEN_RATIO * overlay.pages.len()
     }
 
@@ -144,8 +144,10 @@ impl PageStore {
         header: Option<&EncodedHeader>,
         end_lsn: Lsn,
     ) -> SqlResult<Lsn> {
-        let kind =
-            if self.is_freeing(&overlay) { CommitKind::Freeing } else { CommitKind::Ordinary };
+        let kind = match overlay.kind {
+            CommitKind::Ordinary if self.is_freeing(&overlay) => CommitKind::Freeing,
+            kind => kind,
+        };
         let EncodedOverlay { mut encoder, page_count, mut pages, .. } = overlay;
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page, trailer_offset) in &mut pages {

@@ -103,11 +103,11 @@ impl CommitPages {
         Ok(page_number)
     }
 
-    /// Computes the deltas. It may block. With `releases_space`, the commit counts as freeing.
-    pub fn prepare_commit(self, releases_space: bool) -> SqlResult<PreparedCommit> {
+    /// Computes the deltas. It may block.
+    pub fn prepare_commit(self, kind: crate::CommitKind) -> SqlResult<PreparedCommit> {
         let PageView { reader, base, .. } = &self.head;
         let mut overlay = base.0.encode_overlay(self.overlay, &reader.interrupt)?;
-        overlay.releases_space = releases_space;
+        overlay.kind = kind;
         let fetch_pages = || base.0.fetch_replaced_pages(&overlay, &reader.interrupt);
         let replaced_pages = reader.has_other_reader().then(fetch_pages).transpose()?;
         Ok(PreparedCommit { head: self.head, overlay, replaced_pages })

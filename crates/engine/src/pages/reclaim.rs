@@ -210,7 +210,7 @@ impl PageStore {
             stamp_page(&mut page, self.database, page_number, self.log.get_next_lsn());
             encoder.add_page(page_number, None, &page);
         }
-        let lsn = self.log.append_with_kind(encoder.finish(), CommitKind::Freeing)?;
+        let lsn = self.log.append_with_kind(encoder.finish(), CommitKind::Cleanup)?;
         self.discard_pages(page_numbers, lsn);
         self.head.update(|head| Version { lsn, ..head });
         Ok(())

@@ -18,7 +18,7 @@ use super::draft::{StoredDraft, check_page_bytes, downcast_draft};
 use super::{DatabaseStorage, Schema, SchemaFingerprint};
 use crate::memory::MemoryCharge;
 use crate::pages::{CommitPages, StagingScope};
-use crate::{LogError, MAX_RECEIPT_RESULT_SIZE, Receipt, receipts};
+use crate::{CommitKind, LogError, MAX_RECEIPT_RESULT_SIZE, Receipt, receipts};
 
 /// A commit yields after this many rows, so other commits would overtake it.
 const ROWS_PER_INTERRUPT_CHECK: usize = 128;
@@ -38,8 +38,7 @@ pub(crate) struct StorageCommitter<'a> {
     has_awaited_page_replicas: bool,
     /// An error does not apply to a commit that frees pages.
     capacity: Result<(), LogError>,
-    /// Whether the commit counts as one that frees pages, because it lets a later one do so.
-    releases_space: bool,
+    kind: CommitKind,
     ends_transaction: bool,
     feed_changes: Option<Rc<RefCell<FeedChanges>>>,
 }
@@ -58,15 +57,15 @@ impl<'a> StorageCommitter<'a> {
             has_prefetched_rows: false,
             has_awaited_page_replicas: false,
             capacity: Ok(()),
-            releases_space: false,
+            kind: CommitKind::Ordinary,
             ends_transaction: true,
             feed_changes: None,
         }
     }
 
-    /// Lets the commit use the budget that nearly full disks have for freeing pages.
-    pub fn with_space_release(mut self, releases_space: bool) -> Self {
-        self.releases_space = releases_space;
+    /// Unless `kind` is ordinary, the commit may use the budget that nearly full disks have for freeing pages.
+    pub fn with_kind(mut self, kind: CommitKind) -> Self {
+        self.kind = kind;
         self
     }
 
@@ -177,7 +176,7 @@ impl<'a> StorageCommitter<'a> {
         if !is_valid() {
             return Ok(None);
         }
-        let commit = writer.into_pages().prepare_commit(self.releases_space)?;
+        let commit = writer.into_pages().prepare_commit(self.kind)?;
 
         // Nothing below yields.
         reader.interrupt.check_cancellation()?;
