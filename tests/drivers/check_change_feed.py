@@ -540,6 +540,48 @@ def check_open_stream(cell: Cell) -> None:
     cell.run_celldb("status", "--wait=120")
 
 
+def check_end_of_stream(cell: Cell) -> None:
+    url = cell.run_celldb("db", "create", "ending")
+    connection = connect(url)
+    connection.execute("CREATE TABLE notes (body text); CREATE PUBLICATION feed FOR TABLE notes")
+    connection.execute("SELECT pg_create_logical_replication_slot('notes', 'pgoutput')")
+    output_path = cell.directory / "ending.bin"
+
+    def wait_for_slot(is_active: bool, situation: str) -> None:
+        query = "SELECT active FROM pg_replication_slots"
+        wait_until(lambda: fetch_value(connection, query) == is_active, situation)
+
+    options = list_start_options("feed")
+    short_url = f"{url}&options=-ccelldb.consumer_timeout_ms%3D1000"
+    command = create_receiver_command(cell, short_url, "notes", *options)
+    # With the larger backlog, the gateway waits in a write.
+    for row_count in (1, 30000):
+        connection.execute(
+            f"INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, {row_count})".encode()
+        )
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as receiver:
+            try:
+                assert receiver.stdout and receiver.stdout.read(1), "the stream has not started"
+                receiver.send_signal(signal.SIGSTOP)
+                wait_for_slot(False, f"the timeout of a consumer that hangs before {row_count} rows")
+            finally:
+                receiver.kill()
+
+    connection.execute("SELECT pg_replication_slot_advance('notes', pg_current_wal_lsn())")
+    high, low = (int(part, 16) for part in str(fetch_value(connection, "SELECT pg_current_wal_lsn()")).split("/"))
+    next_byte = (high << 32 | low) + 1
+    options.append(f"--startpos={next_byte >> 32:X}/{next_byte & 0xFFFFFFFF:X}")
+    with start_process(create_receiver_command(cell, url, "notes", *options), output_path) as process:
+        wait_for_slot(True, "a stream from the byte after the end")
+        connection.execute("ALTER PUBLICATION feed RENAME TO renamed; CREATE PUBLICATION feed")
+        with cell.freeze_owner("ending"):
+            connection.execute("INSERT INTO notes VALUES ('after the takeover')")
+            wait_until(lambda: b"after the takeover" in output_path.read_bytes(), "a renamed publication's row")
+        connection.execute("SELECT pg_cancel_backend(active_pid) FROM pg_replication_slots")
+        check_equal(process.wait(60), 1, "pg_cancel_backend ends a stream")
+    cell.run_celldb("status", "--wait=120")
+
+
 def check_privileges(cell: Cell) -> None:
     url = cell.run_celldb("db", "create", "private")
     owner = connect(url)
@@ -591,6 +633,7 @@ def main() -> None:
         check_first_slot(cell)
         check_object_names(cell)
         check_open_stream(cell)
+        check_end_of_stream(cell)
         check_stream_of_lost_slot(cell)
         check_dumps(cell, postgres_url)
         check_id_snapshots(cell)

@@ -1,20 +1,23 @@
 //! The task that serves one client connection.
 
+mod consumer_timer;
+
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::{Buf, Bytes};
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
-use celldb_postgres_wire::replication::POLL_MESSAGE;
+use celldb_postgres_wire::replication::{POLL_MESSAGE, write_keepalive};
 use celldb_postgres_wire::{RequestScanner, STREAM_GRACE_PERIOD, UnansweredRequest, backend};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::proxy::FRAME_HEADER_BYTES;
 use celldb_protocol::session::MIGRATION_TIMEOUT;
 use celldb_quota::WorkingMemory;
-use celldb_sql_types::{SqlError, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use celldb_transport::LoginSlot;
 use tokio::time::Instant;
 
+use self::consumer_timer::ConsumerTimer;
 use crate::databases::create_deletion_error;
 use crate::gateway::{Gateway, Registration};
 use crate::handshake::{Opening, open_connection};
@@ -24,6 +27,8 @@ use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
 use crate::stream_poller::StreamPoller;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The start of the year 2000, in Unix time.
+const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
 const COPY_DATA_TAG: u8 = b'd';
 
 /// How far a connection has passed on its client's input.
@@ -208,7 +213,7 @@ impl Connection<'_> {
         // The next owner waits only briefly for a migrating session, whose client may be reading slowly.
         let must_follow = || mailbox.has_move() && self.gateway.is_migrating(id);
         let mut next_report_time = Instant::now();
-        let mut poller = StreamPoller::default();
+        let (mut poller, mut consumer_timer) = (StreamPoller::default(), None);
         scanner.is_streaming = self.gateway.is_streaming(id);
         poller.record_reply(scanner.is_streaming, 0);
         keepalive.is_copying = self.gateway.is_copying(id);
@@ -224,6 +229,9 @@ impl Connection<'_> {
                 }
             }
             if !*is_busy && poller.take_due_poll() {
+                if let Some(message) = self.check_consumer(stream, &mut consumer_timer)? {
+                    stream.write_with_read_ahead(&message, ticks, must_follow).await?;
+                }
                 self.gateway.submit_request(id, Bytes::from_static(POLL_MESSAGE));
                 *is_busy = true;
             }
@@ -270,6 +278,9 @@ impl Connection<'_> {
                     keepalive.record_output(&data);
                     keepalive.is_copying = self.gateway.is_copying(id);
                     scanner.is_streaming = self.gateway.is_streaming(id);
+                    if !scanner.is_streaming {
+                        (consumer_timer, stream.write_timeout) = (None, None);
+                    }
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;
@@ -292,6 +303,29 @@ impl Connection<'_> {
                 Delivery::Cancel => {}
             }
         }
+    }
+
+    /// Precedes each poll of a replication stream. Returns a request for the consumer's reply, if one is due.
+    fn check_consumer(
+        &self,
+        stream: &mut ClientStream,
+        timer: &mut Option<Box<ConsumerTimer>>,
+    ) -> SqlResult<Option<Vec<u8>>> {
+        let Registration { id, keepalive, .. } = self.registration;
+        stream.write_timeout = keepalive.get_consumer_timeout();
+        let Some(timeout) = stream.write_timeout else { return Ok(None) };
+        let (activity_count, now) = (stream.get_activity_count(), Instant::now());
+        let timer = timer
+            .get_or_insert_with(|| Box::new(ConsumerTimer::start(timeout, activity_count, now)));
+        if !timer.check_consumer(activity_count, now)? {
+            return Ok(None);
+        }
+        let lsn = self.gateway.update_multiplexer(|multiplexer| multiplexer.find_stream_lsn(id));
+        let time =
+            SystemTime::now().duration_since(UNIX_EPOCH + POSTGRES_EPOCH).unwrap_or_default();
+        let mut message = Vec::new();
+        write_keepalive(&mut message, lsn.unwrap_or_default(), time.as_micros() as i64, true);
+        Ok(Some(message))
     }
 
     /// Returns `None` if the multiplexer has ended the session, whose error is then in the mailbox.

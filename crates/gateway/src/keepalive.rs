@@ -4,6 +4,8 @@
 //! message repeats a `ParameterStatus`, which the protocol allows at any time, but Go's lib/pq does
 //! not during a `COPY`. See `journal/client-timeouts.md`.
 
+use std::time::Duration;
+
 use celldb_postgres_wire::backend::{Severity, write_error, write_parameter_status};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_sql_types::{SqlResult, sql_error};
@@ -16,6 +18,9 @@ const INTERVAL_SETTING: &str = "celldb.keepalive_ms";
 const IDLE_SETTING: &str = "celldb.keepalive_when_idle";
 /// With `tcp_user_timeout=1000`, a client's kernel gives up after 2 s of silence if its one probe is lost.
 const DEFAULT_INTERVAL_MS: u32 = 1200;
+/// The equivalent of PostgreSQL's `wal_sender_timeout`, with the same default.
+const CONSUMER_TIMEOUT_SETTING: &str = "celldb.consumer_timeout_ms";
+const DEFAULT_CONSUMER_TIMEOUT_MS: u32 = 60_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Keepalive {
@@ -27,6 +32,8 @@ pub struct Keepalive {
     is_requested: bool,
     /// From the CopyInResponse to the end of the request that finishes the `COPY`.
     pub is_copying: bool,
+    /// 0 means no timeout.
+    consumer_timeout_ms: u32,
 }
 
 impl Keepalive {
@@ -39,13 +46,22 @@ impl Keepalive {
         let is_requested = interval_ms.is_some() || covers_idle_time;
         let interval_ms = interval_ms.unwrap_or(DEFAULT_INTERVAL_MS);
         let interval_tick_count = interval_ms.div_ceil(HEARTBEAT_INTERVAL.as_millis() as u32);
+        let consumer_timeout_ms =
+            parse_setting(startup_settings, CONSUMER_TIMEOUT_SETTING, |text| text.parse().ok())?;
         Ok(Self {
+            consumer_timeout_ms: consumer_timeout_ms.unwrap_or(DEFAULT_CONSUMER_TIMEOUT_MS),
             interval_tick_count,
             silent_tick_count: 0,
             covers_idle_time,
             is_requested,
             is_copying: false,
         })
+    }
+
+    /// Returns for how long the consumer of a replication stream may be silent.
+    pub fn get_consumer_timeout(&self) -> Option<Duration> {
+        (self.consumer_timeout_ms > 0)
+            .then(|| Duration::from_millis(self.consumer_timeout_ms.into()))
     }
 
     pub fn record_output(&mut self, data: &[u8]) {

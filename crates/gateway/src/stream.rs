@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_quota::{Account, Charge};
 use celldb_sql_types::{SqlError, SqlResult};
 use celldb_transport::{ClientTls, LoginThread};
@@ -69,6 +70,10 @@ pub struct ClientStream {
     recent_byte_count: usize,
     /// The rest of an interrupted write, and all later output.
     unwritten_output: Option<Vec<u8>>,
+    /// Grows whenever the client sends something, or makes room for a write that has had to wait.
+    activity_count: u64,
+    /// A write fails once it has waited this long without such activity.
+    pub write_timeout: Option<Duration>,
 }
 
 impl ClientStream {
@@ -81,6 +86,8 @@ impl ClientStream {
             read_ahead: None,
             recent_byte_count: 0,
             unwritten_output: None,
+            activity_count: 0,
+            write_timeout: None,
         }
     }
 
@@ -91,6 +98,10 @@ impl ClientStream {
 
     pub fn get_socket(&mut self) -> &mut impl Socket {
         &mut self.socket
+    }
+
+    pub fn get_activity_count(&self) -> u64 {
+        self.activity_count
     }
 
     pub fn get_input(&self) -> &[u8] {
@@ -135,6 +146,7 @@ impl ClientStream {
         })
         .await?;
         self.recent_byte_count += length;
+        self.activity_count += 1;
         if length == 0 { Err(ConnectionEnd::Closed) } else { Ok(()) }
     }
 
@@ -151,6 +163,7 @@ impl ClientStream {
                     poll_append(&mut self.socket, &mut chunk, remaining_length, context)?
             {
             }
+            self.activity_count += u64::from(!chunk.is_empty());
             queue.push(chunk);
         }
         Ok(())
@@ -187,7 +200,9 @@ impl ClientStream {
         ticks: &Notify,
         should_stop: impl Fn() -> bool,
     ) -> io::Result<()> {
+        let (mut remaining_length, mut silent_tick_count) = (usize::MAX, 0);
         loop {
+            let activity_count = self.activity_count;
             if let Some(output) = &mut self.unwritten_output {
                 output.extend_from_slice(data);
                 return Ok(());
@@ -200,6 +215,16 @@ impl ClientStream {
                 biased;
                 result = write => return result,
                 () = ticks.notified() => self.read_ahead()?,
+            }
+            let has_written = std::mem::replace(&mut remaining_length, data.len()) > data.len();
+            self.activity_count += u64::from(has_written);
+            silent_tick_count =
+                if self.activity_count == activity_count { silent_tick_count + 1 } else { 0 };
+            if self
+                .write_timeout
+                .is_some_and(|timeout| HEARTBEAT_INTERVAL * silent_tick_count > timeout)
+            {
+                return Err(io::ErrorKind::TimedOut.into());
             }
             self.unwritten_output = should_stop().then(Vec::new);
         }

@@ -244,7 +244,7 @@ impl Multiplexer {
     pub fn cancel_request(&mut self, id: SessionId) -> bool {
         let Some(session) = self.sessions.get_mut(&id) else { return false };
         session.record_cancellation();
-        if session.request.is_some() || session.is_copying() {
+        if session.request.is_some() || session.is_copying() || self.is_streaming(id) {
             self.send_to_owner(id, ToCompute::Cancel);
         }
         true

@@ -484,9 +484,15 @@ impl Multiplexer {
     }
 
     pub fn is_streaming(&self, id: SessionId) -> bool {
-        self.sessions
-            .get(&id)
-            .is_some_and(|session| matches!(session.state.phase, Phase::Streaming(_)))
+        self.find_stream_lsn(id).is_some()
+    }
+
+    /// Returns how far the session's replication stream has been sent.
+    pub fn find_stream_lsn(&self, id: SessionId) -> Option<u64> {
+        match self.sessions.get(&id)?.state.phase {
+            Phase::Streaming(position) => Some(position.lsn),
+            _ => None,
+        }
     }
 
     pub fn is_copying(&self, id: SessionId) -> bool {

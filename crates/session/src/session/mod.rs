@@ -294,8 +294,10 @@ impl Session {
         }
         // Notifications follow the reply that has ended the transaction.
         self.listener.iter().for_each(|listener| listener.set_paused(!self.is_idle()));
-        self.attachment.set_copying(self.copy.is_some());
-        if self.copy.is_none() {
+        let is_copying =
+            self.copy.is_some() || matches!(self.output.progress.phase, Phase::Streaming(_));
+        self.attachment.set_copying(is_copying);
+        if !is_copying {
             self.attachment.clear_cancellation();
         }
         self

@@ -23,6 +23,9 @@ use crate::rows::{Columns, Destination, Formats};
 
 /// Well below the timeouts of consumers, which default to a minute.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// The ids of a stream's publications, a semicolon, and its command. An owner of an earlier release
+/// starts a stream without replacing this, so the ids count only for an equal command.
+const PUBLICATIONS_SETTING: &str = "celldb.replication_publications";
 
 #[derive(Default)]
 pub struct ReplicationState {
@@ -152,6 +155,12 @@ impl Session {
         let stream = self.open_stream(text, None)?;
         let mut settings = self.context.settings.borrow_mut();
         settings.set_value(STREAM_COMMAND_SETTING, Some(text), false)?;
+        let ids = Vec::from_iter(stream.changes.get_publication_ids().iter().map(u32::to_string));
+        settings.set_value(
+            PUBLICATIONS_SETTING,
+            Some(&format!("{};{text}", ids.join(","))),
+            false,
+        )?;
         settings.commit();
         replication::write_copy_both_response(&mut self.output.buffer);
         self.output.progress.phase = Phase::Streaming(stream.changes.get_position());
@@ -169,7 +178,12 @@ impl Session {
         else {
             return Err(SqlError::internal("a stream has no START_REPLICATION"));
         };
-        let options = OutputOptions::parse(&options)?;
+        let mut options = OutputOptions::parse(&options)?;
+        if let Some(value) = position.and(self.context.get_setting(PUBLICATIONS_SETTING))
+            && let Some((ids, _)) = value.split_once(';').filter(|(_, command)| *command == text)
+        {
+            options.publication_ids = ids.split(',').flat_map(str::parse).collect();
+        }
         let changes = self.attachment.engine.open_stream(&slot_name, lsn, options, position)?;
         Ok(Box::new(OpenStream { changes, keepalive_time: Instant::now() }))
     }
@@ -238,7 +252,10 @@ impl Session {
                 }
                 needs_keepalive |= needs_reply;
             }
-            StreamRequest::Poll | StreamRequest::StandbyFeedback => {}
+            // This reports a cancellation.
+            StreamRequest::Poll | StreamRequest::StandbyFeedback => {
+                self.attachment.engine.check_interrupt()?
+            }
         }
         let position = stream.changes.get_position();
         if needs_keepalive {
