@@ -20,4 +20,8 @@ No node can tell which side is the original: the disks, the configuration and th
 
 **Cost.** A clone that runs while the original is down writes a directory to the original's location. With two unrelated histories there, a cell that does not answer can be restored only after an adoption. Before, that restore took whichever side had written first.
 
-**What remains.** While the first writer runs, the other cell waits. That is also the state of a clone beside production, which must write nothing there, and the two have the same bytes. `celldb archive adopt --cell CELL` ends the wait.
+**While the first writer runs,** the other cell used to wait. That is also the state of a clone beside production, which must write nothing there, and the two have the same bytes. `accept-state` cannot decide it either, since both need that command.
+
+Their addresses differ, though. A cell whose log continues a history now adds a digest of its log nodes' addresses to the object `sites`. A cell that has left the history starts its own at once if it is listed there, and another site has followed it. A late clone is never listed, and one with the original's addresses is the last entry, so both still wait. `starts_fork_beside_a_writer_only_if_that_has_superseded_it` and `running_clone_pauses_backups.py` show it.
+
+**What remains.** The original still counts as rolled back. It also still waits if the clone has the same addresses in another network, until `celldb archive adopt --cell CELL`.

@@ -5,8 +5,8 @@
 //! adopted for it by name. It starts no history in a location that holds somebody else's data.
 //!
 //! The exception is a *fork*: the history of a cell that was rolled back or cloned. It starts beside
-//! the history that the cell has left, once no other cell writes that. Until an adoption, the cell
-//! reports that its earlier backups are out of reach.
+//! the history that the cell has left, once no other cell writes that, or if that one is known to be
+//! the [clone](crate::sites). Until an adoption, the cell reports that its earlier backups are out of reach.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -22,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::archiver::CellReader;
 use crate::format::History;
+use crate::sites::Site;
 use crate::store::{Store, StoreError, create_directory};
 
 const IDENTITY_KEY: &str = "identity";
@@ -64,6 +65,7 @@ pub(crate) async fn claim_history(
     store: &Store,
     cell: &str,
     id: HistoryId,
+    site: Site,
     min_live_time: Timestamp,
 ) -> anyhow::Result<ClaimOutcome> {
     let history = History::new(store, id);
@@ -74,7 +76,7 @@ pub(crate) async fn claim_history(
             if !history.has_legacy_state().await?
                 && let Some(conflict) = describe_other_histories(store, cell, Some(id)).await?
             {
-                ensure!(claim_fork(store, id, &new_identity, min_live_time).await?, conflict);
+                ensure!(claim_fork(store, id, &new_identity, site, min_live_time).await?, conflict);
                 return Ok(ClaimOutcome::Forked(conflict));
             }
             history.store.create_object(IDENTITY_KEY, &new_identity).await?
@@ -94,6 +96,7 @@ async fn claim_fork(
     store: &Store,
     id: HistoryId,
     identity: &Identity,
+    site: Site,
     min_live_time: Timestamp,
 ) -> anyhow::Result<bool> {
     let history = History::new(store, id);
@@ -105,9 +108,12 @@ async fn claim_fork(
         return Ok(false);
     };
     let parent = History::new(store, parent_id);
-    for group in parent.list_groups().await? {
-        if parent.load_head(group).await?.state.is_some_and(|state| state.time >= min_live_time) {
-            return Ok(false);
+    if !site.is_superseded_in(&parent).await? {
+        for group in parent.list_groups().await? {
+            if parent.load_head(group).await?.state.is_some_and(|state| state.time >= min_live_time)
+            {
+                return Ok(false);
+            }
         }
     }
     history.store.write_object(FORK_KEY, identity).await?;
@@ -343,7 +349,25 @@ mod tests {
         cell: &str,
         id: HistoryId,
     ) -> anyhow::Result<ClaimOutcome> {
-        super::claim_history(store, cell, id, Timestamp::MAX).await
+        super::claim_history(store, cell, id, Site(0), Timestamp::MAX).await
+    }
+
+    #[tokio::test]
+    async fn starts_fork_beside_a_writer_only_if_that_has_superseded_it() {
+        let (store, time) = (Store::open_in_memory(), Timestamp::from_second(100).unwrap());
+        claim_history(&store, "cell1", FIRST).await.unwrap();
+        let parent = History::new(&store, FIRST);
+        parent.store.write_object("pages/1/base/0", &()).await.unwrap();
+        let state = GroupState { sequence: 1, time, ..GroupState::default() };
+        parent.store_head(GroupId(1), &state).await.unwrap();
+        for site in [1, 2, 1, 2].map(Site) {
+            site.record_writer(&parent).await.unwrap();
+        }
+        for (site, expected) in [(3, false), (2, false), (1, true)] {
+            let claim =
+                super::claim_history(&store, "cell1", FIRST.derive_fork(7), Site(site), time);
+            assert_eq!(claim.await.is_ok(), expected, "site {site}");
+        }
     }
 
     #[tokio::test]
@@ -354,7 +378,8 @@ mod tests {
         parent.store.write_object("pages/1/base/0", &()).await.unwrap();
         let state = GroupState { sequence: 1, time, ..GroupState::default() };
         parent.store_head(GroupId(1), &state).await.unwrap();
-        let claim_while_live = async || super::claim_history(&store, "cell1", fork, time).await;
+        let claim_while_live =
+            async || super::claim_history(&store, "cell1", fork, Site(0), time).await;
         let conflict = claim_while_live().await.unwrap_err().to_string();
         claim_history(&store, "cell1", SECOND.derive_fork(7)).await.unwrap_err();
         assert_eq!(list_history_ids(&store).await.unwrap(), [FIRST].into());

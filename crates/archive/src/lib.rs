@@ -14,6 +14,7 @@ mod archiver;
 mod format;
 mod identity;
 mod restore;
+mod sites;
 mod store;
 
 pub use archiver::verification::get_verified_map_version;

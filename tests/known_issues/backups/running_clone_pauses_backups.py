@@ -1,4 +1,4 @@
-"""While a clone that has written to the archive first keeps running, the original makes no backups.
+"""While a clone that has written to the archive first keeps running, the original makes backups.
 
 The cell is stopped and its disks are copied. The copy starts first, with the same archive, and then
 the original. With --control, the copy stops before the original starts.

@@ -17,6 +17,7 @@ use super::{Archiver, get_time_tolerance, report_damage};
 use crate::HistoryId;
 use crate::format::History;
 use crate::identity::{ClaimOutcome, claim_history, get_location};
+use crate::sites::Site;
 use crate::store::{Store, create_directory};
 
 const WARNING_INTERVAL: Duration = Duration::from_mins(1);
@@ -31,6 +32,7 @@ struct OpenLocation {
     /// The store that the node has last used.
     store_id: Option<u64>,
     is_migrated: bool,
+    is_site_recorded: bool,
 }
 
 impl Archiver {
@@ -70,6 +72,9 @@ impl Archiver {
         let claim = self.claim_store(&history, &location.store).await;
         if claim.is_ok() {
             self.check_clock(&history).await;
+            // A store that refuses writes stays usable, and the next check tries again.
+            location.is_site_recorded = location.is_site_recorded
+                || Site::from_cell(&self.cell).record_writer(&history).await.is_ok();
         }
         self.history.replace(claim.as_ref().ok().map(|&(id, _)| (history.clone(), id)));
         let (store_id, outcome) = claim?;
@@ -111,7 +116,9 @@ impl Archiver {
         let tolerance = get_time_tolerance(&self.cell.settings);
         let min_live_time =
             self.observer.get_view().map_or(Timestamp::MIN, |view| view.time - tolerance);
-        let outcome = claim_history(store, &self.cell.name, history.id, min_live_time).await?;
+        let site = Site::from_cell(&self.cell);
+        let outcome =
+            claim_history(store, &self.cell.name, history.id, site, min_live_time).await?;
         if outcome == ClaimOutcome::Repaired {
             report_damage(
                 "its identity was unreadable, so earlier histories must be adopted again",
@@ -165,7 +172,13 @@ impl Archiver {
         let history_id = self.reader.read_history_id().await?;
         self.verify_lineage(&History::new(&store, history_id)).await?;
         self.end_verification().await;
-        Ok(OpenLocation { store, history_id, store_id: None, is_migrated: false })
+        Ok(OpenLocation {
+            store,
+            history_id,
+            store_id: None,
+            is_migrated: false,
+            is_site_recorded: false,
+        })
     }
 
     /// Fails if a writer has announced a head that this node cannot see, as when each machine has a

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity                             the cell, and the histories that it has adopted
+//! sites                                where its writers run
 //! fork                                 the same, for a fork that has had no adoption
 //! superseded-removals-GROUP            how many of the group's removals precede an adoption or fork
 //! heads/clock-NODE                     temporary; its time is that of the store's clock

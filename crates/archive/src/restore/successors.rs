@@ -256,7 +256,9 @@ mod tests {
             nodes: Vec::new(),
         });
         let (store, history_id) = (Store::open(&location).unwrap(), HistoryId(1));
-        claim_history(&store, "cell2", history_id, Timestamp::MAX).await.unwrap();
+        claim_history(&store, "cell2", history_id, crate::sites::Site(0), Timestamp::MAX)
+            .await
+            .unwrap();
         History::new(&store, history_id).store_head(GroupId(1), &state).await.unwrap();
         let groups = read_catalog(&second_cell, &BTreeMap::new(), None).await.groups;
 

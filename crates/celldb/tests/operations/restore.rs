@@ -451,7 +451,7 @@ async fn expires_old_objects_and_keeps_newest_state() {
     wait_until_archived(&region, 1).await;
     let time_option = format!("--time {}", Timestamp::now());
     let mut old_files = list_files(&get_archive_path(&region));
-    old_files.retain(|path| !path.ends_with("identity"));
+    old_files.retain(|path| !path.ends_with("identity") && !path.ends_with("sites"));
     // The log of the updates is far larger than the database, so a new base becomes due.
     add_entries(&client, 299).await;
     for letter in 'a'..='z' {
