@@ -126,6 +126,12 @@ impl Database {
         }
     }
 
+    /// Returns the `running_time` that [`take_unreported_usage`](Self::take_unreported_usage) would.
+    pub fn get_unreported_running_time(&self) -> Duration {
+        let reported_time = self.0.usage.reported.get().map(|usage| usage.running_time);
+        self.describe_usage().running_time - reported_time.unwrap_or_default()
+    }
+
     /// Returns whether the database may add a line to the node's log, which all databases share.
     pub fn admit_log_line(&self) -> bool {
         const MAX_LINES_PER_SECOND: u32 = 10;
