@@ -10,6 +10,6 @@
 
 **Rejected.** Suspending the copy would answer 201 with a URL that refuses every client, and use the cell's space.
 
-**Open.** A token that may also delete the database can do that first, and then clone it from the archive.
+**Deletion.** A token could also delete the database first, and then clone it from the archive. The API now stores the name and the time of such a deletion in its own database. It copies that name again only from a later namesake. Refusing the deletion would have stopped the ordinary removal of a tenant that does not pay.
 
 **Test.** `copies_no_suspended_database`.

@@ -6,6 +6,7 @@ mod operations;
 mod request;
 mod routes;
 mod store;
+mod suspensions;
 pub mod tokens;
 
 use std::sync::Arc;

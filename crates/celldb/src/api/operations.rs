@@ -3,17 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
 use celldb_control::{
     Operation, StagedDatabase, StagingConflict, apply_operation, create_database_atomically,
-    find_url, is_suspended,
+    find_url,
 };
 use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::credentials::Access;
 use tokio::sync::oneshot;
 
 use super::Api;
-use super::error::{ApiError, ApiResult, ErrorCode, SuspendedSource};
+use super::error::{ApiError, ApiResult, ErrorCode};
 use super::idempotency::RequestRecord;
 use crate::restore::{RestoreArgs, restore_database};
 
@@ -94,8 +93,7 @@ impl Api {
     ) -> ApiResult<String> {
         let name = arguments.name.clone();
         let restore = async |conflict| {
-            let source = &arguments.source;
-            ensure!(!is_suspended(&self.config, source).await?, SuspendedSource(source.clone()));
+            self.check_not_suspended(&arguments.source, arguments.time).await?;
             self.restore_on_thread(record, RestoreArgs { conflict, ..arguments }).await
         };
         self.create_once(record, &name, restore).await
@@ -140,6 +138,7 @@ impl Api {
                 _ => {}
             }
         }
+        self.record_suspension(name).await?;
         self.apply_operation(Operation::Delete, name).await?;
         Ok(record.complete("").await?)
     }

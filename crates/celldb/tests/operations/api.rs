@@ -156,6 +156,16 @@ async fn copies_no_suspended_database() {
     api.region.run("db resume shop").await.unwrap();
     let reply = api.send_with_retries(&token, clone.0, clone.1).await;
     assert_eq!(read_value(reply.get_url()).await, Ok(1));
+
+    let time = celldb_archive::Timestamp::now().to_string();
+    api.region.run("db suspend shop").await.unwrap();
+    api.send_with_retries(&token, "DELETE /databases/shop", json!({})).await;
+    let clone =
+        async |body| api.send_with_retries(&token, "POST /databases/shop/clones", body).await;
+    assert_eq!(clone(json!({"name": "last"})).await.get_error(), (403, "forbidden"));
+    write_value(&api.region.create_database("shop").await, 2).await;
+    assert_eq!(clone(json!({"name": "old", "time": time})).await.get_error(), (403, "forbidden"));
+    assert_eq!(read_value(clone(json!({"name": "namesake"})).await.get_url()).await, Ok(2));
 }
 
 #[tokio::test]
