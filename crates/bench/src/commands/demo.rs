@@ -349,8 +349,13 @@ impl Demo<'_> {
                 let log_node: Vec<_> =
                     others.into_iter().filter(|node| node.role == Role::Log).take(1).collect();
                 cell.freeze_nodes(victims)?;
-                cell.destroy_nodes(&log_node)?;
-                format!("zone {zone} frozen, {} destroyed", log_node[0].name)
+                cell.kill_nodes(&log_node)?;
+                let event =
+                    record_event(format!("zone {zone} frozen, {} destroyed", log_node[0].name));
+                // Deleting cold data takes seconds, which must delay neither the event nor the timeline.
+                let data_dir = log_node[0].data_dir.clone();
+                tokio::task::spawn_blocking(|| std::fs::remove_dir_all(data_dir)).await??;
+                return Ok(vec![event]);
             }
         };
         let mut events = vec![record_event(description)];
