@@ -26,6 +26,7 @@ mod publication;
 mod reads;
 mod result_column;
 mod role;
+mod role_settings;
 mod routine;
 mod schema;
 mod search_path;

@@ -50,7 +50,8 @@ impl Session {
             session.check_login(&catalog)?;
             let mut values = catalog.get_settings().values.clone();
             let role = catalog.find_role(session.context.get_login_role_id());
-            values.extend(role.into_iter().flat_map(|role| role.settings.clone()));
+            let role_values = role.into_iter().flat_map(|role| role.list_settings());
+            values.extend(role_values.map(|(name, value)| (name.clone(), value.clone())));
             values.remove(TERMINATION_COUNT_SETTING);
             session.bind_initial_role(&mut values)?;
             Ok((catalog, values))

@@ -123,3 +123,24 @@ fn the_case_mapping_never_changes_under_a_stored_expression() {
             .await;
     });
 }
+
+#[test]
+fn reset_in_database_keeps_general_settings() {
+    run_scenario(async |cell| {
+        let mut owner = Client::connect(&cell, 0).await;
+        for (change, expected_value) in [
+            ("SET lock_timeout = '1s'", "1s"),
+            ("IN DATABASE tenant SET lock_timeout = '2s'", "2s"),
+            ("IN DATABASE tenant RESET lock_timeout", "1s"),
+            ("IN DATABASE tenant RESET ALL", "1s"),
+            ("RESET ALL", "0"),
+            ("IN DATABASE tenant SET lock_timeout = '2s'", "2s"),
+            ("IN DATABASE tenant RESET ALL", "0"),
+        ] {
+            let response = owner.query(&format!("ALTER ROLE CURRENT_USER {change}")).await;
+            assert_eq!(response, "ALTER ROLE; idle");
+            check_setting(&mut Client::connect(&cell, 0).await, "lock_timeout", expected_value)
+                .await;
+        }
+    });
+}

@@ -136,7 +136,7 @@ pub(super) fn is_accessible(id: Oid, column_id: Option<ColumnId>, catalog: &Cata
 }
 
 pub(super) fn format_role_settings(role: &Role) -> Option<Vec<String>> {
-    let assignments = role.settings.iter().map(|(name, value)| format!("{name}={value}"));
+    let assignments = role.list_settings().map(|(name, value)| format!("{name}={value}"));
     (!role.settings.is_empty()).then(|| assignments.collect())
 }
 

@@ -30,7 +30,7 @@ impl SchemaEditor<'_> {
             AccessCommand::RenameRole { role, new_name } => self.rename_role(role, new_name),
             AccessCommand::SetRoleSetting { role, database, change } => {
                 database.iter().try_for_each(|name| self.check_database_name(name))?;
-                self.set_role_setting(role, change)
+                self.set_role_setting(role, database.is_none(), change)
             }
             AccessCommand::CommentRole { role, comment } => {
                 let role = self.resolve_managed_role(role)?;
@@ -298,7 +298,12 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
-    fn set_role_setting(&mut self, name: &RoleName, change: &SettingChange) -> SqlResult<()> {
+    fn set_role_setting(
+        &mut self,
+        name: &RoleName,
+        is_general: bool,
+        change: &SettingChange,
+    ) -> SqlResult<()> {
         let mut role = self.resolve_altered_role(name, true)?;
         if let SettingChange::Set { name, .. } | SettingChange::SetFromCurrent(name) = change {
             if name.starts_with("celldb.") {
@@ -306,7 +311,13 @@ impl SchemaEditor<'_> {
             }
             self.catalog.check_setting_privilege(name)?;
         }
+        let mut general_values = role.take_general_settings();
         self.change_stored_settings(&mut role.settings, change)?;
+        // The previous release would show the copies as settings.
+        if is_general && (self.host.is_upgrade_finished() || !general_values.is_empty()) {
+            self.change_stored_settings(&mut general_values, change)?;
+        }
+        role.put_general_settings(general_values);
         self.put_role(role);
         Ok(())
     }
