@@ -9,7 +9,9 @@ use celldb_protocol::credentials::Access;
 use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
 use celldb_quota::{Account, Charge};
 use celldb_sql_parser::ast::ChannelCommand;
-use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, Timestamp, sql_error};
+use celldb_sql_types::{
+    BYTES_PER_STEP, SqlError, SqlResult, SqlState, TimeContext, Timestamp, count_steps, sql_error,
+};
 
 use crate::context::Context;
 use crate::gate::OutputGate;
@@ -334,6 +336,7 @@ impl TransactionBlock {
     /// Ends the block, and rolls back its transaction unless that has been taken.
     pub fn finish(&mut self) {
         self.take_transaction().into_iter().for_each(Transaction::roll_back);
+        self.truncate_savepoints(0);
         (self.savepoints, self.has_utility_statement) = (Vec::new(), false);
         (self.has_utility_snapshot, self.initial_modes, self.begin_time) = (false, None, None);
         self.context.setval_guard.has_call.set(false);
@@ -375,7 +378,7 @@ impl TransactionBlock {
         let index = self.find_savepoint(name)?;
         let Savepoint { engine: savepoint, modes, .. } = self.savepoints[index];
         self.context.settings.borrow_mut().transaction_modes = Some(modes);
-        self.savepoints.truncate(index);
+        self.truncate_savepoints(index);
         self.record_access(gate).release_savepoint(savepoint)
     }
 
@@ -398,7 +401,7 @@ impl TransactionBlock {
     }
 
     fn restore_savepoint(&mut self, index: usize, gate: &mut OutputGate) -> SqlResult<SessionMark> {
-        self.savepoints.truncate(index + 1);
+        self.truncate_savepoints(index + 1);
         let Savepoint { engine, ref settings, modes, session_mark, .. } = self.savepoints[index];
         let settings = Rc::clone(settings);
         self.record_access(gate).rollback_to_savepoint(engine)?;
@@ -406,6 +409,22 @@ impl TransactionBlock {
         self.context.settings.borrow_mut().roll_back_to(settings);
         self.status = Status::Explicit;
         Ok(session_mark)
+    }
+
+    /// Each savepoint may have its own copy of the settings, so freeing many of them yields.
+    fn truncate_savepoints(&mut self, savepoint_count: usize) {
+        if self.savepoints.len() <= savepoint_count + 1 {
+            return self.savepoints.truncate(savepoint_count);
+        }
+        // A cancellation stops nothing here, and fails the next statement if it still applies.
+        let _ = self.engine.run_preemptible(|| {
+            for Savepoint { settings, .. } in self.savepoints.drain(savepoint_count..) {
+                let freed_bytes =
+                    Rc::into_inner(settings).map_or(0, |values| values.measure_bytes());
+                count_steps(freed_bytes / BYTES_PER_STEP).ok();
+            }
+            Ok(())
+        });
     }
 
     fn find_savepoint(&self, name: &str) -> SqlResult<usize> {

@@ -256,7 +256,7 @@ fn run_steps(
     editor.authorize_changes(definition, catalog)?;
     editor.update_security(definition, catalog)?;
     editor.lock_changed_objects(definition, catalog)?;
-    editor.check_temporary_dependencies()?;
+    editor.check_temporary_dependencies(catalog)?;
     if editor.catalog.is_edited() {
         environment.host.save_catalog(&editor.catalog, catalog)?;
     }

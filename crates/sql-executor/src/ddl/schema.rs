@@ -1,7 +1,9 @@
 //! `CREATE SCHEMA`, and the choice of the schema of a new object.
 
+use std::collections::BTreeSet;
+
 use celldb_sql_catalog::{
-    BUILT_IN_SCHEMAS, Dependency, Item, Object, PUBLIC_SCHEMA, Schema, TEMPORARY_SCHEMA,
+    BUILT_IN_SCHEMAS, Catalog, Dependency, Item, Object, PUBLIC_SCHEMA, Schema, TEMPORARY_SCHEMA,
     format_temporary_schema, parse_temporary_schema,
 };
 use celldb_sql_parser::ast::QualifiedName;
@@ -85,14 +87,25 @@ impl SchemaEditor<'_> {
         Ok(QualifiedName { schema: Some(schema), ..name.clone() })
     }
 
-    /// Checks that the end of the session can change no permanent object.
-    pub(super) fn check_temporary_dependencies(&self) -> SqlResult<()> {
+    /// Checks that the end of the session can change no permanent object. `previous` has passed this check.
+    pub(super) fn check_temporary_dependencies(&self, previous: &Catalog) -> SqlResult<()> {
         let catalog = &*self.catalog;
         let schema = catalog.find_temporary_schema().and_then(|name| catalog.find_schema(name));
-        let member_ids = schema.into_iter().flat_map(|schema| &schema.member_ids);
-        let dependencies = member_ids.filter_map(|&id| catalog.get_object(id)).flat_map(|member| {
-            [member.list_dependencies(), catalog.list_dependencies_on(member.get_id())].concat()
-        });
+        let Some(Schema { name, member_ids, .. }) = schema else { return Ok(()) };
+        let mut ids = BTreeSet::from_iter(catalog.list_changed_ids(previous));
+        if let Some(old_schema) = previous.find_schema(name) {
+            ids.extend(member_ids.symmetric_difference(&old_schema.member_ids));
+        } else {
+            ids.extend(member_ids);
+        }
+        let objects = ids.into_iter().filter_map(|id| catalog.get_object(id));
+        let dependencies =
+            objects.filter(|object| object.as_schema().is_none()).flat_map(|object| {
+                [object.list_dependencies(), catalog.list_dependencies_on(object.get_id())].concat()
+            });
+        let is_member = |item: Item| member_ids.contains(&item.get_object_id());
+        let dependencies =
+            dependencies.filter(|edge| is_member(edge.dependent) || is_member(edge.referenced));
         let is_temporary = |item: Item| self.catalog.is_temporary(item.get_object_id());
         for Dependency { dependent, referenced, .. } in dependencies {
             match (dependent, is_temporary(dependent), is_temporary(referenced)) {
