@@ -10,6 +10,8 @@
 
 **Second fix.** There are two variants of these functions. An expression of a table has the old one, and so does a statement on a table whose index or partition key follows a path, so that it still matches that expression. Every other statement has PostgreSQL's answer.
 
+At first the variants compared as unequal, and an independent tester (a model) got 42803 from a query whose subquery on an indexed table came between a path and its `GROUP BY` (`groups_by_json_path_beside_a_table_with_a_path_index`).
+
 **Rejected.** A mark on each new definition, with the new rule. A new partition's index would differ from its old parent's, so queries would stop using one of them, and each step of DDL that stores an expression again would have to rebuild its index.
 
 **Open.** Those tables keep the difference.

@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `int4mul`, `anycompatiblerange` and `current_setting('autovacuum_naptime')` did not exist, and `current_setting('max_connections', true)` was null | The lists of PostgreSQL's names were partial, and `current_setting` used none | The lists have all names of PostgreSQL 15's catalogs, and give 0A000 |
+| `int4mul`, `anycompatiblerange` and `current_setting('autovacuum_naptime')` did not exist | The lists of PostgreSQL's names were partial, and `current_setting` used none | The lists have all names of PostgreSQL 15's catalogs, and give 0A000 |
 | The label `<<outer>>` got 42601 | Labels followed SQL's reserved words | They follow those of PL/pgSQL |
 | `gin_pending_list_limit`, `SET COMPRESSION default`, the privilege `RULE` | Not recognized | Accepted and ignored |
 | `ALTER COLUMN ... RESET`, a comment on a domain's constraint, `LIKE` a composite type, `'P00010203T040506'`, `USING heap` before `AS`, `#print_strict_params`, `DROP AGGREGATE f(*)`, `tsquery('a')` | Not recognized | 0A000 |
@@ -18,6 +18,8 @@
 | `unnest(record_variable.items)` had one column | The variable lost the relation of the elements | Its fields keep it |
 | `CREATE TABLE AS` refused a value that violates a `NOT VALID` check of its domain | The insert checked each column | A table that its query fills skips that |
 | A loop could truncate or rewrite the table of its query | Only a locking query noticed | 55006, as in PostgreSQL |
+
+**What was wrong at first.** An independent tester (a model) found two regressions before a release. `current_setting(name, true)` and `to_regtype` raised 0A000, although programs use them to probe for a feature, so they return null again. And a cast of a domain's array to its base type left no trace, so a literal beside it was still rounded. `probes_for_missing_features_return_null` and `cast_of_a_domain_array_ends_the_rounding_of_literals` show them.
 
 **Open.** PostgreSQL sends a notice at once, and celldb when its statement ends. A statement can run again after a conflict or a takeover, and a client would then get its notices twice, or from a discarded run. Forbidding that after the first notice would turn statements that succeed into 40001. `late_notice.py` shows the difference.
 

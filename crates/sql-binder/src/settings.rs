@@ -154,7 +154,7 @@ const UNSUPPORTED_PREFIXES: &str = "archive_ autovacuum backslash_quote block_si
     synchronize_ synchronous_ tcp_ temp_ timezone_ track_ vacuum_ wal_ xmlbinary";
 
 /// Returns whether PostgreSQL 15 always has the setting `name`.
-pub fn is_postgres_setting(name: &str) -> bool {
+fn is_postgres_setting(name: &str) -> bool {
     !name.contains('.')
         && POSTGRES_NAMES.split_whitespace().any(|other| other.eq_ignore_ascii_case(name))
 }

@@ -67,6 +67,16 @@ impl<'a> Binder<'a> {
         Ok(arguments)
     }
 
+    /// Hides from [`Self::find_common_domain`] what builds `value`, if that is an array of a domain. A cast
+    /// to the array of the base type would otherwise leave no trace.
+    pub(super) fn erase_element_domain(&self, value: Expr) -> Expr {
+        let data_type = value.data_type;
+        let is_rounded = matches!(data_type, Type::Array(_))
+            && (self.find_common_domain(vec![&value]))
+                .is_some_and(|domain| domain.type_modifier != NO_TYPMOD);
+        if is_rounded { Expr::new(ExprKind::Coalesce(vec![value]), data_type) } else { value }
+    }
+
     /// Returns the domain of all `values`, or of their elements. An array of a domain has no type of
     /// its own, so the expression that builds it determines this.
     fn find_common_domain(&self, values: Vec<&Expr>) -> Option<&'a Domain> {

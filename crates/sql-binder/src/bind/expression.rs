@@ -425,6 +425,7 @@ impl Binder<'_> {
             );
         }
         let Some(domain) = self.catalog.find_domain(type_name) else {
+            let operand = self.erase_element_domain(operand);
             return self.cast(operand, target, type_modifier, CastContext::Explicit);
         };
         self.cast_to_domain(operand, domain, CastContext::Explicit)

@@ -31,7 +31,8 @@ impl Binder<'_> {
     }
 
     /// Gives `call` the earlier rule in an expression of a table, and in a statement that could use
-    /// such an expression to find its rows.
+    /// such an expression to find its rows. The variants compare as equal, because a subquery that is bound
+    /// between a target and its `GROUP BY` can change the rule.
     pub(super) fn select_json_path_rule(&self, call: &mut Expr) {
         let ExprKind::Call { callee, .. } = &mut call.kind else { return };
         let (Routine::Function(function) | Routine::Operator(function)) = callee.routine else {
@@ -49,8 +50,6 @@ impl Binder<'_> {
                 Routine::Operator(_) => Routine::Operator(variant),
                 _ => Routine::Function(variant),
             };
-            // The variants have one name, but must not be taken for equal.
-            callee.options = vec![1];
         }
     }
 }

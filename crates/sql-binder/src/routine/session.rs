@@ -208,9 +208,7 @@ fn get_setting(
     };
     match environment.get_setting(name) {
         Some(value) => Ok(Value::Text(value)),
-        None if is_optional == [Value::Bool(true)] && !settings::is_postgres_setting(name) => {
-            Ok(Value::Null)
-        }
+        None if is_optional == [Value::Bool(true)] => Ok(Value::Null),
         None => Err(settings::create_unknown_setting_error(name)),
     }
 }

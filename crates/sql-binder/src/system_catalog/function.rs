@@ -376,6 +376,7 @@ fn find_oid(catalog: &Catalog, arguments: &[Value], data_type: Type) -> SqlResul
                     | SqlState::UNDEFINED_OBJECT
                     | SqlState::UNDEFINED_FUNCTION
                     | SqlState::INVALID_SCHEMA_NAME
+                    | SqlState::FEATURE_NOT_SUPPORTED
             ) =>
         {
             Ok(Value::Null)

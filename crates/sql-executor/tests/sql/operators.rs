@@ -123,3 +123,31 @@ fn json_path_of_an_indexed_table_follows_only_the_last_repeated_key() {
     }
     assert_eq!(session.query_rows("DELETE FROM t WHERE d #>> '{a,b}' IS NULL RETURNING 1"), ["1"]);
 }
+
+#[test]
+fn groups_by_json_path_beside_a_table_with_a_path_index() {
+    let mut session = TestSession::new(
+        r#"CREATE TABLE events (id int, body json); INSERT INTO events VALUES (1, '{"a": 7}');
+           CREATE TABLE indexed (id int, body jsonb); INSERT INTO indexed VALUES (1, '{}');
+           CREATE INDEX ON indexed ((body #>> '{a}'))"#,
+    );
+    let path = "body #>> '{a}'";
+    let source = "FROM events WHERE id IN (SELECT id FROM indexed)";
+    assert_eq!(session.query_rows(&format!("SELECT {path} {source} GROUP BY {path}")), ["7"]);
+    assert_eq!(
+        session.query_rows(&format!("SELECT DISTINCT {path} {source} ORDER BY {path}")),
+        ["7"]
+    );
+}
+
+#[test]
+fn cast_of_a_domain_array_ends_the_rounding_of_literals() {
+    let mut session = TestSession::new(
+        "CREATE DOMAIN price AS numeric(5, 2);
+         CREATE TABLE products (amount price); INSERT INTO products VALUES (1.01)",
+    );
+    for array in ["array_agg(amount)", "ARRAY[amount]", "ARRAY(SELECT amount)"] {
+        let query = format!("SELECT array_append({array}::numeric[], '1.005')::text FROM products");
+        assert_eq!(session.query_rows(&query), ["{1.01,1.005}"], "{array}");
+    }
+}

@@ -178,9 +178,16 @@ fn names_the_features_of_valid_statements_that_it_lacks() {
         "SELECT date '400000-01-01' > timestamp '2026-05-01'",
         "CREATE FUNCTION is_void(anycompatiblerange) RETURNS bool LANGUAGE sql AS 'SELECT true'",
         "SELECT current_setting('autovacuum_naptime')",
-        "SELECT current_setting('max_connections', true)",
         "SELECT current_setting('bgwriter_delay')",
     ] {
         assert_unsupported(&mut session, statement);
+    }
+}
+
+#[test]
+fn probes_for_missing_features_return_null() {
+    let mut session = TestSession::new("CREATE TABLE item (id int)");
+    for probe in ["current_setting('max_connections', true)", "to_regtype('event_trigger')"] {
+        assert_eq!(session.query_rows(&format!("SELECT 1 WHERE {probe} IS NULL")), ["1"]);
     }
 }
