@@ -61,9 +61,9 @@ pub(crate) struct DatabaseState {
 impl Database {
     pub(crate) fn new(engine: Rc<EngineState>, id: DatabaseId, log: Rc<dyn DatabaseLog>) -> Self {
         let max_memory_bytes = engine.options.max_database_memory_bytes;
-        let memory = open_memory_account(&engine.memory, max_memory_bytes);
+        let memory = open_memory_account(&engine.memory, id, max_memory_bytes);
         let store = PageStore::new(id, log.clone(), engine.page_cache.clone());
-        store.spill_space.get_or_init(|| engine.spill_space.clone());
+        store.spill_space.get_or_init(|| (engine.spill_space.clone(), memory.clone()));
         Self(Rc::new(DatabaseState {
             id,
             store,

@@ -3,8 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use celldb_protocol::DatabaseId;
 use celldb_quota::{Account, Pool, Refusal, STEP_BYTES, WorkingMemory};
 use celldb_sql_types::{SqlResult, SqlState, sql_error};
+
+use crate::Engine;
 
 /// What the running statements of a database may hold when its transactions are at their limit.
 const MIN_WORKING_BYTES: usize = 1 << 30;
@@ -14,8 +17,24 @@ pub(crate) fn create_memory_pool(capacity_bytes: usize) -> Pool {
     Pool::new(capacity_bytes, Refusal { state: SqlState::OUT_OF_MEMORY, message, unit: "bytes" })
 }
 
-pub(crate) fn open_memory_account(pool: &Pool, max_transaction_bytes: usize) -> Account {
-    pool.open_limited_account(max_transaction_bytes.saturating_add(MIN_WORKING_BYTES))
+impl Engine {
+    /// Returns the memory that all databases share for their transactions and running statements.
+    pub fn get_memory_pool(&self) -> &Pool {
+        &self.0.memory
+    }
+
+    /// Returns the size of the caches of the plans of functions and foreign keys.
+    pub fn get_cached_plan_bytes(&self) -> usize {
+        self.0.function_plans.get_byte_count()
+    }
+}
+
+pub(crate) fn open_memory_account(
+    pool: &Pool,
+    database: DatabaseId,
+    max_transaction_bytes: usize,
+) -> Account {
+    pool.open_owned_account(database.0, max_transaction_bytes.saturating_add(MIN_WORKING_BYTES))
 }
 
 /// The memory that all transactions of one database hold together.

@@ -5,7 +5,11 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use celldb_quota::{record_allocation, take_allocations};
 use celldb_sql_types::{
     SqlError, SqlResult, Workers, reset_step_count, set_failure_handler, set_interrupt_handler,
     set_workers,
@@ -76,7 +80,7 @@ pub fn run_in_host<T>(function: impl FnOnce() -> T) -> T {
 /// Hides the state of the running coroutine from those that run during `suspend`.
 pub(crate) fn suspend_scope<T>(suspend: impl FnOnce() -> T) -> T {
     let (scope, _suspension) = (SCOPE.take(), SharedAccess::suspend());
-    let result = suspend();
+    let result = celldb_quota::suspend_measurement(suspend);
     SCOPE.set(scope);
     result
 }
@@ -96,7 +100,7 @@ pub(crate) fn install_handlers() {
     });
 }
 
-/// The workers of the database whose statement is running.
+/// The workers of the database whose statement is running. Their allocations count as the statement's.
 struct ScopeWorkers;
 
 impl Workers for ScopeWorkers {
@@ -105,11 +109,19 @@ impl Workers for ScopeWorkers {
     }
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> SqlResult<()> {
-        use_workers(|workers, interrupt| workers.run_job(job, interrupt))
+        let job_bytes = Arc::new(AtomicIsize::new(0));
+        let worker_bytes = Arc::clone(&job_bytes);
+        let job = Box::new(move || worker_bytes.store(take_allocations(job), Relaxed));
+        let result = use_workers(|workers, interrupt| workers.run_job(job, interrupt));
+        record_allocation(job_bytes.load(Relaxed));
+        result
     }
 
     fn run_borrowing_job(&self, job: &mut (dyn FnMut() + Send)) {
+        let mut job_bytes = 0;
+        let job = &mut || job_bytes = take_allocations(&mut *job);
         use_workers(|workers, interrupt| workers.run_borrowing_job(job, interrupt));
+        record_allocation(job_bytes);
     }
 }
 
@@ -146,6 +158,9 @@ pub(crate) fn check_scope_failure() -> SqlResult<()> {
 
 /// Yields even after an error, because code that cannot fail runs on to its end.
 fn check_running_scope() -> SqlResult<()> {
+    if let Err(error) = celldb_quota::charge_measured_allocations() {
+        fail_statement(error);
+    }
     check_scope(Interrupt::check).inspect_err(|_| {
         find_interrupt().inspect(|interrupt| interrupt.yield_despite_cancellation());
     })

@@ -26,6 +26,7 @@ pub(crate) struct SessionChanges {
     /// The acquisitions of advisory locks that have not been released.
     acquired_locks: FxHashMap<Lock, u64>,
     /// The releases of earlier acquisitions. Another session may have taken such a lock since.
+    /// Only the log of one statement has any.
     released_locks: FxHashMap<Lock, u64>,
     is_irreversible: bool,
 }
@@ -64,14 +65,10 @@ impl SessionChanges {
     }
 
     pub fn release_lock(&mut self, session: &SessionState, lock: Lock) {
-        self.add_release(lock);
-        session.release_advisory_lock(lock, LockScope::Session);
-    }
-
-    fn add_release(&mut self, lock: Lock) {
         if !decrement_count(&mut self.acquired_locks, lock) {
             *self.released_locks.entry(lock).or_default() += 1;
         }
+        session.release_advisory_lock(lock, LockScope::Session);
     }
 
     /// Records that `pg_cancel_backend` or `pg_terminate_backend` has taken effect.
@@ -79,6 +76,7 @@ impl SessionChanges {
         self.is_irreversible = true;
     }
 
+    /// Adds the log of a statement to that of its session.
     pub fn append(&mut self, later: Self) {
         let Self {
             previous_values,
@@ -94,7 +92,9 @@ impl SessionChanges {
         sequence_moves.into_iter().for_each(|next| self.add_sequence_move(next));
         self.setval_flags.extend(setval_flags);
         for (lock, count) in released_locks {
-            (0..count).for_each(|_| self.add_release(lock));
+            for _ in 0..count {
+                self.is_irreversible |= !decrement_count(&mut self.acquired_locks, lock);
+            }
         }
         for (lock, count) in acquired_locks {
             *self.acquired_locks.entry(lock).or_default() += count;

@@ -4,8 +4,8 @@
 //! databases that hold little.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use celldb_sql_types::{SqlError, SqlResult, SqlState};
 
@@ -13,6 +13,7 @@ use celldb_sql_types::{SqlError, SqlResult, SqlState};
 const RESERVE_DIVISOR: usize = 8;
 /// A database that holds at most this part of a pool may use the reserve.
 const MINIMUM_DIVISOR: usize = 512;
+const NO_OWNER_ID: u64 = u64::MAX;
 
 /// The error for a database that has reached its limit.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +31,8 @@ struct PoolState {
     capacity: usize,
     used_amount: AtomicUsize,
     refusal: Refusal,
+    /// See [`Pool::set_blocked_owner`].
+    blocked_owner_id: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -37,8 +40,13 @@ pub struct Account(Arc<AccountState>);
 
 struct AccountState {
     pool: Pool,
+    owner_id: u64,
     max_amount: usize,
     used_amount: AtomicUsize,
+    /// The total of its [`FileCharge`](crate::FileCharge)s, which the pool does not count.
+    file_bytes: AtomicU64,
+    /// The part of `used_amount` that small [`WorkingMemory`](crate::WorkingMemory) buffers hold.
+    small_buffer_bytes: AtomicUsize,
 }
 
 /// A part of an account, which is released when this is dropped, on any thread.
@@ -49,7 +57,8 @@ pub struct Charge {
 
 impl Pool {
     pub fn new(capacity: usize, refusal: Refusal) -> Self {
-        Self(Arc::new(PoolState { capacity, used_amount: AtomicUsize::new(0), refusal }))
+        let (used_amount, blocked_owner_id) = (AtomicUsize::new(0), AtomicU64::new(NO_OWNER_ID));
+        Self(Arc::new(PoolState { capacity, used_amount, refusal, blocked_owner_id }))
     }
 
     pub fn get_used_amount(&self) -> usize {
@@ -61,10 +70,22 @@ impl Pool {
     }
 
     pub fn open_limited_account(&self, max_amount: usize) -> Account {
+        self.open_owned_account(NO_OWNER_ID, max_amount)
+    }
+
+    /// Until the next call, no account of `owner_id` grows. Any thread may call it.
+    pub fn set_blocked_owner(&self, owner_id: Option<u64>) {
+        self.0.blocked_owner_id.store(owner_id.unwrap_or(NO_OWNER_ID), Relaxed);
+    }
+
+    pub fn open_owned_account(&self, owner_id: u64, max_amount: usize) -> Account {
         Account(Arc::new(AccountState {
             pool: self.clone(),
+            owner_id,
             max_amount,
             used_amount: AtomicUsize::new(0),
+            file_bytes: AtomicU64::new(0),
+            small_buffer_bytes: AtomicUsize::new(0),
         }))
     }
 }
@@ -85,9 +106,21 @@ impl Account {
         limit.saturating_sub(used_amount)
     }
 
+    pub(crate) fn get_small_buffer_bytes(&self) -> &AtomicUsize {
+        &self.0.small_buffer_bytes
+    }
+
+    pub(crate) fn get_file_bytes(&self) -> &AtomicU64 {
+        &self.0.file_bytes
+    }
+
     #[inline]
     fn get_usage_and_limit(&self) -> (usize, usize) {
         let (pool, used_amount) = (&self.0.pool.0, self.0.used_amount.load(Relaxed));
+        if self.0.owner_id != NO_OWNER_ID && self.0.owner_id == pool.blocked_owner_id.load(Relaxed)
+        {
+            return (used_amount, used_amount);
+        }
         let other_amount = pool.used_amount.load(Relaxed).saturating_sub(used_amount);
         (used_amount, compute_share(pool.capacity, other_amount).min(self.0.max_amount))
     }
@@ -123,17 +156,34 @@ fn compute_share(capacity: usize, other_amount: usize) -> usize {
 }
 
 impl Charge {
+    #[inline]
+    pub(crate) fn get_amount(&self) -> usize {
+        self.amount
+    }
+
+    pub(crate) fn get_account(&self) -> &Account {
+        &self.account
+    }
+
     /// Fails, and changes nothing, if growing to `amount` would exceed the database's limit.
     #[inline]
     pub fn resize(&mut self, amount: usize) -> SqlResult<()> {
         if amount > self.amount {
+            self.account.check_growth(amount - self.amount)?;
+        }
+        self.force_resize(amount);
+        Ok(())
+    }
+
+    /// Like [`resize`](Self::resize), for memory that already exists. It may exceed the limit.
+    #[inline]
+    pub fn force_resize(&mut self, amount: usize) {
+        if amount > self.amount {
             let growth = amount - self.amount;
-            self.account.check_growth(growth)?;
             self.list_counters().iter().for_each(|counter| _ = counter.fetch_add(growth, Relaxed));
             self.amount = amount;
         }
         self.shrink_to(amount);
-        Ok(())
     }
 
     /// Releases what the charge holds beyond `amount`.
@@ -148,6 +198,12 @@ impl Charge {
 
     fn list_counters(&self) -> [&AtomicUsize; 2] {
         [&self.account.0.used_amount, &self.account.0.pool.0.used_amount]
+    }
+}
+
+impl std::fmt::Debug for Charge {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Charge").field(&self.amount).finish()
     }
 }
 
@@ -175,6 +231,16 @@ mod tests {
         assert_eq!(charges.iter().map(Vec::len).collect::<Vec<_>>(), expected);
         drop(charges);
         assert_eq!(charge_until_refused(&pool.open_account()).len(), 4096);
+    }
+
+    #[test]
+    fn only_the_blocked_owner_cannot_grow() {
+        let pool = Pool::new(1000, REFUSAL);
+        let accounts = [1, 2].map(|owner_id| pool.open_owned_account(owner_id, usize::MAX));
+        pool.set_blocked_owner(Some(1));
+        assert_eq!(accounts.each_ref().map(|account| account.charge(1).is_ok()), [false, true]);
+        pool.set_blocked_owner(None);
+        assert!(accounts[0].charge(1).is_ok());
     }
 
     #[test]

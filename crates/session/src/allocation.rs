@@ -1,4 +1,5 @@
-//! Counts what the requests of each database allocate on the event loop, for the memory watchdog.
+//! Counts what the requests of each database allocate on the event loop, for the memory watchdog
+//! and for [`celldb_quota::measure_allocations`].
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -24,6 +25,7 @@ pub struct CountingAllocator<A>(pub A);
 
 #[inline]
 fn count_bytes(change: isize) {
+    celldb_quota::record_allocation(change);
     if IS_COUNTED.get() {
         // Only the event loop writes, so no atomic read-modify-write is needed.
         POLL_BYTES.store(POLL_BYTES.load(Relaxed).wrapping_add(change), Relaxed);

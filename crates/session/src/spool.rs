@@ -7,7 +7,7 @@ use std::io::{self, BufReader, Read, Seek, Write};
 
 use celldb_engine::drop_in_background;
 use celldb_postgres_wire::backend;
-use celldb_quota::{Account, Charge, WorkingMemory};
+use celldb_quota::{Account, Charge, FileCharge, WorkingMemory};
 use celldb_sql_types::{
     Cost, SqlError, SqlResult, Value, read_spilled, run_with_cost, sql_error, write_spilled,
 };
@@ -41,13 +41,14 @@ pub struct SpoolWriter {
     row_count: u64,
     byte_count: usize,
     charge: Charge,
+    file_charge: FileCharge,
     memory: WorkingMemory,
 }
 
 pub struct SpoolReader {
     file: BufReader<SpoolFile>,
     row_count: u64,
-    _charges: (Charge, WorkingMemory),
+    _charges: (Charge, FileCharge, WorkingMemory),
 }
 
 impl SpoolWriter {
@@ -58,6 +59,7 @@ impl SpoolWriter {
             row_count: 0,
             byte_count: 0,
             charge: accounts.spools.create_charge(),
+            file_charge: FileCharge::new(&accounts.spools),
             memory: WorkingMemory::new(&accounts.memory),
         }
     }
@@ -79,7 +81,8 @@ impl SpoolWriter {
         let file = BufReader::with_capacity(self.byte_count.min(MEMORY_BYTES), self.file);
         // A small spool is in memory besides the read buffer.
         self.memory.resize(2 * file.capacity())?;
-        Ok(SpoolReader { file, row_count: self.row_count, _charges: (self.charge, self.memory) })
+        let _charges = (self.charge, self.file_charge, self.memory);
+        Ok(SpoolReader { file, row_count: self.row_count, _charges })
     }
 
     fn flush(&mut self) -> SqlResult<()> {
@@ -91,6 +94,10 @@ impl SpoolWriter {
             ));
         }
         self.charge.resize(self.byte_count)?;
+        if self.byte_count > MEMORY_BYTES {
+            let (growth, directory) = (self.buffer.len() as u64, tempfile::env::temp_dir());
+            self.file_charge.add_bytes(growth, &directory).map_err(convert_error)?;
+        }
         self.file.0.write_all(&self.buffer).map_err(convert_error)?;
         self.buffer.clear();
         Ok(())
@@ -113,5 +120,10 @@ impl SpoolReader {
 }
 
 fn convert_error(error: io::Error) -> SqlError {
-    sql_error!(IO_ERROR, "cannot access the temporary file of a cursor: {error}")
+    match error.kind() {
+        io::ErrorKind::StorageFull => {
+            sql_error!(DISK_FULL, "no space for the temporary file of a cursor: {error}")
+        }
+        _ => sql_error!(IO_ERROR, "cannot access the temporary file of a cursor: {error}"),
+    }
 }

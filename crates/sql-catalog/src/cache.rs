@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use celldb_quota::{Account, Charge, count_allocations, find_account};
 use celldb_sql_types::{BYTES_PER_STEP, SqlResult, count_steps, sql_error};
 
 use super::id_map::{IdMap, Summary};
@@ -15,6 +16,8 @@ use super::{Catalog, CatalogReader, CatalogWriter, DefinitionBinder, Oid};
 const RECENT_CATALOG_COUNT: usize = 8;
 /// Bounds the memory of a catalog, and the time to load it.
 const MAX_CATALOG_BYTES: usize = 16 << 20;
+/// Only [`MAX_CATALOG_BYTES`] bounds the memory of smaller objects.
+const MIN_CHARGED_OBJECT_BYTES: usize = 8 << 10;
 
 /// Values by the hash of their content. It holds no value that nothing else refers to.
 struct WeakCache<T>(Mutex<HashMap<u128, Weak<T>>>);
@@ -58,6 +61,12 @@ fn lock_cache<T>(cache: &Mutex<T>) -> MutexGuard<'_, T> {
     cache.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// A stored object must load even if its database is at its limit.
+fn force_charge(charge: &mut Charge, byte_count: usize) -> SqlResult<()> {
+    charge.force_resize(byte_count);
+    Ok(())
+}
+
 /// The catalogs and the objects that are in use on a node.
 pub struct CatalogCache {
     bind_definitions: DefinitionBinder,
@@ -82,7 +91,7 @@ impl CatalogCache {
             let mut entries = IdMap::default();
             for (id, bytes) in reader.read_catalog_rows()? {
                 if id != HEADER_ID && id < FIRST_PASSWORD_ROW_ID {
-                    entries.replace(id, Some(self.decode_entry(id, &bytes)?));
+                    entries.replace(id, Some(self.decode_entry(id, &bytes, force_charge)?));
                 }
             }
             let mut catalog = Catalog { hash, next_id, ..self.assemble_catalog(&entries)? };
@@ -112,7 +121,7 @@ impl CatalogCache {
         for (id, entry) in edited.objects.list_unsummarized() {
             if entry.summary.is_none() {
                 let bytes = encode_object(&entry.object)?;
-                saved.replace_entry(*id, Some(self.decode_entry(*id, &bytes)?));
+                saved.replace_entry(*id, Some(self.decode_entry(*id, &bytes, Charge::resize)?));
                 changed_rows.push((*id, bytes));
             }
         }
@@ -137,11 +146,22 @@ impl CatalogCache {
         self.find_or_add_catalog(saved.hash, || Ok(saved))
     }
 
-    fn decode_entry(&self, id: Oid, bytes: &[u8]) -> SqlResult<Arc<Entry>> {
+    /// The database that first decodes a large object pays for it, through `resize_charge`.
+    fn decode_entry(
+        &self,
+        id: Oid,
+        bytes: &[u8],
+        resize_charge: fn(&mut Charge, usize) -> SqlResult<()>,
+    ) -> SqlResult<Arc<Entry>> {
         count_steps(bytes.len() / BYTES_PER_STEP)?;
         let summary = Summary::from_bytes(bytes);
         self.entries.find_or_create(summary.hash, || {
-            Ok(Entry { object: decode_object(bytes, id)?, summary: Some(summary) })
+            let (object, byte_count) = count_allocations(|| decode_object(bytes, id));
+            let object = object?;
+            let account = find_account().filter(|_| byte_count >= MIN_CHARGED_OBJECT_BYTES);
+            let mut charge = account.as_ref().map(Account::create_charge);
+            charge.iter_mut().try_for_each(|charge| resize_charge(charge, byte_count))?;
+            Ok(Entry { object, summary: Some(summary), _charge: charge })
         })
     }
 

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use celldb_quota::Charge;
 use celldb_sql_parser::ast::IndexOptions;
 use celldb_sql_types::{SqlError, SqlResult, check_interrupt, sql_error};
 use serde::{Deserialize, Serialize};
@@ -56,11 +57,13 @@ pub(crate) struct Entry {
     pub object: Object,
     /// That of the object's row. `None` if the row must be written.
     pub summary: Option<Summary>,
+    /// Present if the object has been decoded, and is large.
+    pub _charge: Option<Charge>,
 }
 
 impl From<Object> for Entry {
     fn from(object: Object) -> Self {
-        Self { object, summary: None }
+        Self { object, summary: None, _charge: None }
     }
 }
 

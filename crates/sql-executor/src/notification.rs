@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use celldb_quota::{Charge, STEP_BYTES, charge_running_database};
 use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_parser::lexer::MAX_IDENTIFIER_BYTES;
 use celldb_sql_types::{SqlResult, sql_error};
@@ -21,6 +22,8 @@ pub(crate) struct ChannelCommands {
     /// Newest first.
     commands: List<Rc<ChannelCommand>>,
     byte_count: usize,
+    /// The whole steps of `byte_count`. A rollback drops the newest, as it does `commands`.
+    charges: List<Option<Charge>>,
 }
 
 impl TransactionState {
@@ -57,6 +60,10 @@ impl ExecutorState {
                 PROGRAM_LIMIT_EXCEEDED,
                 "the notifications of the transaction exceed {MAX_TOTAL_BYTES} bytes"
             ));
+        }
+        let step_count = byte_count / STEP_BYTES - pending.byte_count / STEP_BYTES;
+        if step_count > 0 {
+            pending.charges.push_front_mut(charge_running_database(step_count * STEP_BYTES)?);
         }
         pending.byte_count = byte_count;
         pending.commands.push_front_mut(Rc::new(command));

@@ -90,7 +90,8 @@ struct LargeValues {
 impl RegisterMemory {
     pub const MIN_LARGE_BYTES: usize = 4096;
     /// Measuring the file takes less time than computing the values since the last measurement.
-    const MIN_BYTES_PER_MEASUREMENT: usize = 1 << 20;
+    const MIN_BYTES_PER_MEASUREMENT: usize = 32 << 10;
+    const BYTES_PER_MEASURED_REGISTER: usize = 256;
 
     pub fn has_large_values(&self) -> bool {
         self.0.borrow().is_some()
@@ -100,7 +101,9 @@ impl RegisterMemory {
         let mut state = self.0.borrow_mut();
         let LargeValues { budget, new_bytes } = &mut **state.get_or_insert_default();
         *new_bytes += byte_count;
-        if *new_bytes < Self::MIN_BYTES_PER_MEASUREMENT.max(budget.get_byte_count() / 4) {
+        let min_bytes =
+            Self::MIN_BYTES_PER_MEASUREMENT + Self::BYTES_PER_MEASURED_REGISTER * registers.len();
+        if *new_bytes < min_bytes.max(budget.get_byte_count() / 4) {
             return Ok(());
         }
         *new_bytes = 0;

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::StoredValue;
+use celldb_sql_types::{StoredValue, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -22,6 +22,10 @@ const SUMMARY_READ_COUNT: usize = 16;
 const SUMMARY_READS_PER_WRITE: usize = 2;
 /// Reads of one table whose keys are larger in total count as a read of all its rows.
 const MAX_KEY_BYTES: usize = 32 << 20;
+/// Of a larger probed row, only the columns of its unique keys are kept.
+const MAX_SHARED_ROW_BYTES: usize = 512;
+/// The memory of a [`TableReads`] and of its schema. It counts only among many, as with partitions.
+const TABLE_OVERHEAD_BYTES: usize = 1024;
 /// With more entries in [`ReadSet::tables`], they are found through a hash table. Each plan has its own
 /// schema of a table, and once a table has this many entries, equal schemas share one.
 const MAX_SCANNED_TABLE_COUNT: usize = 32;
@@ -138,7 +142,7 @@ pub(crate) struct TableReads {
     pub reads: Vec<(ReadNumber, Read)>,
     /// Rows whose unique keys count as read. Validation computes the keys.
     pub probed_rows: Vec<(ReadNumber, Row, ReadVersions)>,
-    /// At least the bytes of the strings with which `reads` began.
+    /// At least the bytes of the strings with which `reads` began, and of `probed_rows`.
     key_byte_count: usize,
     /// These cover all of `reads` and `probed_rows`.
     pub columns: ColumnSet,
@@ -191,7 +195,11 @@ impl ReadSet {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.tables.iter().map(|table| size_of_val(&table.reads[..]) + table.key_byte_count).sum()
+        let measure_reads =
+            |table: &TableReads| size_of_val(&table.reads[..]) + table.key_byte_count;
+        let read_bytes: usize = self.tables.iter().map(measure_reads).sum();
+        read_bytes
+            + self.tables.len().saturating_sub(MAX_SCANNED_TABLE_COUNT) * TABLE_OVERHEAD_BYTES
     }
 
     pub fn list_used_columns(&self) -> Vec<(TableId, Vec<ColumnSchema>)> {
@@ -217,9 +225,18 @@ impl ReadSet {
         if table.list_unique_paths().next().is_some() {
             let is_late = versions.validated < self.snapshot_version;
             let versions = ReadVersions { is_late, ..versions };
-            let (number, table_reads) =
-                self.prepare_read(table, &table.get_unique_columns(), versions);
-            table_reads.probed_rows.push((number, row.clone(), versions));
+            let columns = table.get_unique_columns();
+            let copy_key_value = |(index, value): (usize, &Value)| match columns.contains(index) {
+                true => value.clone(),
+                false => Value::Null,
+            };
+            let row = match measure_row_bytes(row) > MAX_SHARED_ROW_BYTES {
+                true => row.iter().enumerate().map(copy_key_value).collect(),
+                false => row.clone(),
+            };
+            let (number, table_reads) = self.prepare_read(table, &columns, versions);
+            table_reads.key_byte_count += measure_row_bytes(&row);
+            table_reads.probed_rows.push((number, row, versions));
         }
     }
 
@@ -374,16 +391,24 @@ impl TableReads {
     }
 }
 
+/// Returns the bytes that `field` has on the heap.
+pub(crate) fn measure_field(field: &StoredValue) -> usize {
+    match field {
+        StoredValue::Text(text) => text.len(),
+        StoredValue::Blob(bytes) => bytes.len(),
+        StoredValue::Null | StoredValue::Integer(_) | StoredValue::Real(_) => 0,
+    }
+}
+
+fn measure_row_bytes(row: &Row) -> usize {
+    row.iter().map(Value::get_size).sum()
+}
+
 fn measure_key_bytes(range: &KeyRange<Key>) -> usize {
     let fields = [&range.start, &range.end].into_iter().flat_map(|bound| match bound {
         Bound::Included(key) | Bound::Excluded(key) => &key[..],
         Bound::Unbounded => &[],
     });
-    let measure_field = |field: &StoredValue| match field {
-        StoredValue::Text(text) => text.len(),
-        StoredValue::Blob(bytes) => bytes.len(),
-        StoredValue::Null | StoredValue::Integer(_) | StoredValue::Real(_) => 0,
-    };
     fields.map(measure_field).sum()
 }
 

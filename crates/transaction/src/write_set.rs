@@ -3,7 +3,7 @@
 //! A [`WriteSet`] only grows, apart from rollbacks. Moving the rows of a table to the draft creates a
 //! new one, and leaves the old one to the commands and savepoints that refer to it (TXN-1).
 
-use std::cell::RefCell;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::rc::Rc;
@@ -17,12 +17,15 @@ use smallvec::SmallVec;
 
 use crate::command::CommandId;
 use crate::key::IndexEntry;
+use crate::read_set::measure_field;
 use crate::{
     AccessPath, Direction, KeyOrder, Row, RowChange, RowId, Snapshot, TableId, TableSchema,
 };
 
-/// The approximate memory of a write, its lock and its index entries, without the values.
+/// The approximate memory of a write and its lock, without the values.
 const WRITE_OVERHEAD_BYTES: usize = 256;
+/// The same for an entry of a [`WriteIndex`].
+const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// The indexes are rebuilt once they have this many more undone writes than current ones.
 const MAX_EXCESS_UNDONE_COUNT: usize = 1024;
 /// The cost of adding a write to an index, in the steps of [`count_steps`].
@@ -41,6 +44,27 @@ pub(crate) struct WriteSet {
     pub draft_snapshot: Option<Rc<dyn Snapshot>>,
     /// The tables that the draft has changed, in ascending order.
     pub draft_table_ids: Vec<TableId>,
+    /// The total of the transaction's [`RetainedBytes`]. All of its write sets share it.
+    retained_bytes: OnceCell<Rc<Cell<usize>>>,
+}
+
+/// Counts writes that have moved to the draft, for as long as a command or a savepoint keeps them.
+struct RetainedBytes {
+    total: Rc<Cell<usize>>,
+    byte_count: usize,
+}
+
+impl RetainedBytes {
+    fn new(total: &Rc<Cell<usize>>, byte_count: usize) -> Self {
+        total.update(|total| total + byte_count);
+        Self { total: total.clone(), byte_count }
+    }
+}
+
+impl Drop for RetainedBytes {
+    fn drop(&mut self) {
+        self.total.update(|total| total - self.byte_count);
+    }
 }
 
 impl WriteSet {
@@ -72,8 +96,13 @@ impl WriteSet {
         self.tables.borrow().iter().map(|(_, writes)| writes.clone()).collect()
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        self.tables.borrow().iter().map(|(_, writes)| writes.borrow().byte_count).sum()
+    /// Includes the writes that only earlier write sets have, beyond `exempt_bytes`.
+    pub fn get_byte_count(&self, exempt_bytes: usize) -> usize {
+        let tables = self.tables.borrow();
+        let own_bytes: usize =
+            tables.iter().map(|(_, writes)| writes.borrow().get_memory_bytes()).sum();
+        own_bytes
+            + self.retained_bytes.get().map_or(0, |total| total.get().saturating_sub(exempt_bytes))
     }
 
     pub fn find_draft_snapshot(&self, table_id: TableId) -> Option<&Rc<dyn Snapshot>> {
@@ -87,6 +116,11 @@ impl WriteSet {
         draft_snapshot: Rc<dyn Snapshot>,
         table_id: Option<TableId>,
     ) -> Self {
+        let total = self.retained_bytes.get_or_init(Rc::default);
+        if let Some(writes) = table_id.and_then(|table_id| self.find_table(table_id)) {
+            let writes = writes.borrow();
+            writes.retained_bytes.set(Some(RetainedBytes::new(total, writes.get_memory_bytes())));
+        }
         let mut successor = Self { draft_snapshot: Some(draft_snapshot), ..self.clone() };
         if let Some(table_id) = table_id {
             successor.tables.get_mut().retain(|(id, _)| *id != table_id);
@@ -97,10 +131,11 @@ impl WriteSet {
         successor
     }
 
-    /// Removes the writes from `first_number` on.
+    /// Removes the writes from `first_number` on. This write set must be the current one.
     pub fn undo_writes(&self, first_number: WriteNumber) {
         self.tables.borrow_mut().retain(|(_, writes)| {
             let writes = &mut *writes.borrow_mut();
+            writes.retained_bytes.take();
             writes.undo_writes(first_number);
             !writes.log.is_empty()
         });
@@ -146,6 +181,10 @@ pub(crate) struct TableWrites {
     indexes: FxHashMap<Option<u32>, WriteIndex>,
     undone_count: usize,
     pub byte_count: usize,
+    /// The size of `indexes`, which `byte_count` omits.
+    index_byte_count: usize,
+    /// Present while the current write set does not have these writes.
+    retained_bytes: Cell<Option<RetainedBytes>>,
 }
 
 impl TableWrites {
@@ -158,7 +197,13 @@ impl TableWrites {
             indexes: FxHashMap::default(),
             undone_count: 0,
             byte_count: 0,
+            index_byte_count: 0,
+            retained_bytes: Cell::new(None),
         }
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.byte_count + self.index_byte_count
     }
 
     pub fn add_write(&mut self, mut write: Write) {
@@ -238,6 +283,8 @@ impl TableWrites {
             if let Some(row) = &write.new_row
                 && let Some(key) = table.compute_key(path, write.row_id, row, context)?
             {
+                self.index_byte_count +=
+                    ENTRY_OVERHEAD_BYTES + key.iter().map(measure_field).sum::<usize>();
                 let entry = IndexEntry::new(&order, key, write.row_id);
                 index.entries.entry(entry).or_default().push(write.number);
             }
@@ -287,6 +334,7 @@ impl TableWrites {
         }
         if self.undone_count > self.log.len() + MAX_EXCESS_UNDONE_COUNT {
             drop_rows(std::mem::take(&mut self.undone_count), std::mem::take(&mut self.indexes));
+            self.index_byte_count = 0;
         }
         for index in self.indexes.values_mut() {
             index.write_count = index.write_count.min(self.log.len());

@@ -21,8 +21,12 @@ const MIN_GROWTH_BYTES: u64 = 128 << 20;
 const CANCELLATION_PERCENT: u64 = 90;
 /// From this part on it is a crash, if cancellation has not stopped the growth.
 const EXHAUSTION_PERCENT: u64 = 97;
-/// A statement may add this much before a cancellation reaches it.
-const MAX_GROWTH_AFTER_CANCELLATION_BYTES: u64 = 32 << 20;
+/// A statement may add this part of the memory limit before a cancellation reaches it. It is less than
+/// the distance between the two thresholds, so it does not delay the report of a steady growth.
+const STEP_PERCENT: u64 = 5;
+/// The bounds of that part. The upper one is two values of the largest size.
+const MIN_STEP_BYTES: u64 = 32 << 20;
+const MAX_STEP_BYTES: u64 = 128 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum MemoryAction {
@@ -46,7 +50,7 @@ impl MemoryMonitor {
             session_memory_bytes: settings.get_session_memory_bytes(),
             cache_bytes,
             fault_counts: FaultCounts::default(),
-            tracker: GrowthTracker::default(),
+            tracker: GrowthTracker::new(read_node_bytes(settings)),
         }
     }
 
@@ -93,8 +97,9 @@ impl FaultCounts {
     }
 }
 
-#[derive(Default)]
 struct GrowthTracker {
+    /// See [`STEP_PERCENT`].
+    max_step_bytes: u64,
     working_bytes: u64,
     /// At most one entry per database that has run on this node.
     growths: FxHashMap<DatabaseId, u64>,
@@ -103,6 +108,12 @@ struct GrowthTracker {
 }
 
 impl GrowthTracker {
+    fn new(limit_bytes: u64) -> Self {
+        let max_step_bytes =
+            (limit_bytes / 100 * STEP_PERCENT).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES);
+        Self { max_step_bytes, working_bytes: 0, growths: FxHashMap::default(), cancellation: None }
+    }
+
     /// Returns the database of `allocation`, if that is at least half of the growth to `working_bytes`.
     fn find_allocator(
         &self,
@@ -130,9 +141,7 @@ impl GrowthTracker {
             return None;
         }
         let (_, cancelled_growth) = *self.cancellation.get_or_insert((database, growth));
-        if used_percent < EXHAUSTION_PERCENT
-            || growth <= cancelled_growth + MAX_GROWTH_AFTER_CANCELLATION_BYTES
-        {
+        if used_percent < EXHAUSTION_PERCENT || growth <= cancelled_growth + self.max_step_bytes {
             return Some(MemoryAction::CancelStatements(database));
         }
         self.growths.remove(&database);
@@ -161,9 +170,13 @@ impl GrowthTracker {
 
 /// Returns the memory that the node has for transactions and running statements.
 pub(crate) fn get_working_capacity(settings: &CellSettings) -> u64 {
-    let machine_bytes = read_memory_counter("MemTotal:").unwrap_or(u64::MAX);
-    let node_bytes = settings.get_compute_memory_limit_bytes().min(machine_bytes);
+    let node_bytes = read_node_bytes(settings);
     node_bytes - settings.get_compute_cache_bytes().min(node_bytes / 2)
+}
+
+fn read_node_bytes(settings: &CellSettings) -> u64 {
+    let machine_bytes = read_memory_counter("MemTotal:").unwrap_or(u64::MAX);
+    settings.get_compute_memory_limit_bytes().min(machine_bytes)
 }
 
 fn read_available_bytes() -> Option<u64> {
@@ -185,7 +198,7 @@ mod tests {
 
     /// Returns a function of the size in MiB and the running database, for a limit of 1,000 MiB.
     fn create_sampler() -> impl FnMut(u64, Option<u64>) -> Option<MemoryAction> {
-        let mut tracker = GrowthTracker::default();
+        let mut tracker = GrowthTracker::new(1000 << 20);
         move |mib, database| tracker.handle_sample(mib << 20, database.map(DatabaseId), || mib / 10)
     }
 
@@ -214,8 +227,16 @@ mod tests {
     }
 
     #[test]
+    fn allows_one_value_of_the_largest_size_after_a_cancellation() {
+        let mut tracker = GrowthTracker::new(2000 << 20);
+        let mut sample =
+            |mib: u64| tracker.handle_sample(mib << 20, Some(DatabaseId(1)), || mib / 20);
+        assert_eq!([1880, 1880 + 64, 1990].map(&mut sample), [CANCEL, CANCEL, REPORT]);
+    }
+
+    #[test]
     fn blames_the_database_that_allocates_and_not_the_one_that_runs() {
-        let mut tracker = GrowthTracker::default();
+        let mut tracker = GrowthTracker::new(1000 << 20);
         let mut sample = |mib: u64, allocated_mib: u64| {
             let allocation = Some((DatabaseId(1), allocated_mib << 20));
             let database = tracker.find_allocator(mib << 20, allocation).or(Some(DatabaseId(2)));

@@ -76,6 +76,7 @@ pub(crate) fn start_watchdog(
     let mut stalls = StallMonitor::new(ThreadClock::open_for_current_thread()?);
     let mut starvation = StarvationMonitor::open_for_current_thread()?;
     let (cancellations, cancelled_databases) = mpsc::channel(1);
+    let memory_pool = engine.get_memory_pool().clone();
     spawn_event_loop("watchdog", async move || {
         let mut ticker = tokio::time::interval(SAMPLE_INTERVAL);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -101,7 +102,9 @@ pub(crate) fn start_watchdog(
             match memory.take_sample(request.map(|request| request.database)) {
                 // If the queue is full, the next sample with growth repeats the cancellation.
                 Some(MemoryAction::CancelStatements(database)) => {
-                    _ = cancellations.try_send(database)
+                    // The event loop may be in a long step, which then fails at its next charge.
+                    memory_pool.set_blocked_owner(Some(database.0));
+                    _ = cancellations.try_send(database);
                 }
                 Some(MemoryAction::ReportCrash(database)) => {
                     report_crash(&network, boot, database, CrashCause::MemoryExhaustion).await;
@@ -111,15 +114,20 @@ pub(crate) fn start_watchdog(
             }
         }
     })?;
-    tokio::task::spawn_local(cancel_statements(cancelled_databases, sessions));
+    tokio::task::spawn_local(cancel_statements(cancelled_databases, sessions, engine.clone()));
     tokio::task::spawn_local(publish_cache_size(engine, cache_bytes));
     signals::install_handlers()
 }
 
-async fn cancel_statements(mut databases: mpsc::Receiver<DatabaseId>, sessions: Rc<SessionServer>) {
+async fn cancel_statements(
+    mut databases: mpsc::Receiver<DatabaseId>,
+    sessions: Rc<SessionServer>,
+    engine: Engine,
+) {
     while let Some(database) = databases.recv().await {
         tracing::warn!(%database, "cancelling statements because the node is nearly out of memory");
         sessions.cancel_for_memory_shortage(database);
+        engine.get_memory_pool().set_blocked_owner(None);
     }
 }
 

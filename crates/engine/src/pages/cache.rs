@@ -95,6 +95,8 @@ pub(crate) struct PageCache {
     pub(super) max_preserved_page_count: usize,
     /// The number of replaced pages that open snapshots reference.
     pub(super) preserved_page_count: Cell<usize>,
+    /// Includes every store that has enough of those pages to spill.
+    pub(super) spill_candidates: RefCell<Vec<Weak<PageStore>>>,
 }
 
 impl PageCache {
@@ -114,6 +116,7 @@ impl PageCache {
             miss_counter: metrics::counter!("celldb_compute_page_misses_total"),
             max_preserved_page_count: snapshot_bytes / PAGE_SIZE,
             preserved_page_count: Cell::new(0),
+            spill_candidates: RefCell::default(),
         }
     }
 

@@ -33,6 +33,7 @@ pub(super) struct OldVersions {
     snapshots: BTreeMap<Lsn, OpenSnapshot>,
     /// No version has a later owner, so most reads at the head need no search.
     max_owner: Lsn,
+    version_count: usize,
 }
 
 impl OldVersions {
@@ -49,10 +50,17 @@ impl OldVersions {
         self.snapshots.contains_key(&lsn)
     }
 
-    /// Returns the oldest snapshot, if more than `min_page_count` pages have been replaced since.
-    pub fn find_outdated_snapshot(&self, min_page_count: usize) -> Option<Version> {
-        let oldest = self.snapshots.first_key_value();
-        let (&lsn, snapshot) = oldest.filter(|_| self.versions.len() > min_page_count)?;
+    /// Counts the pages that have an old version.
+    pub fn count_pages(&self) -> usize {
+        self.versions.len()
+    }
+
+    pub fn count_versions(&self) -> usize {
+        self.version_count
+    }
+
+    pub fn find_oldest_snapshot(&self) -> Option<Version> {
+        let (&lsn, snapshot) = self.snapshots.first_key_value()?;
         Some(Version { lsn, page_count: snapshot.page_count })
     }
 
@@ -92,6 +100,7 @@ impl OldVersions {
             versions.push(OldVersion { owner, page: page.clone() });
             self.max_owner = self.max_owner.max(owner);
             snapshot.owned_pages.push(page_number);
+            self.version_count += 1;
         }
         is_visible
     }
@@ -124,6 +133,7 @@ impl OldVersions {
             // An idle database keeps no allocation.
             (self.versions, self.snapshots) = Default::default();
         }
+        self.version_count -= freed_count;
         freed_count
     }
 }

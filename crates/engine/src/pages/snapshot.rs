@@ -1,17 +1,17 @@
 //! A read-only view of a database's pages at one version.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::spill_file::{SpillFile, create_expiry_error};
-use super::{PageMap, PageStore, Version};
+use super::{PageCache, PageMap, PageStore, Version};
 use crate::interrupt::Interrupt;
 use crate::page_pins::PagePins;
 
-/// When old versions exceed their limit, a snapshot spills if it holds more than this part of it.
+/// When old versions exceed their limit, only a database with more than this part of it spills.
 const SPILL_DIVISOR: usize = 64;
 /// Bounds the disk space of one database, and the work of each of its commits.
 const MAX_SPILL_FILE_COUNT: usize = 8;
@@ -155,36 +155,89 @@ impl PageStore {
 
     /// Keeps `replaced`, which a commit is about to replace, for the snapshots before `end_lsn`.
     pub(super) fn preserve_pages(&self, replaced: PageMap, end_lsn: Lsn) {
-        let old_versions = &mut self.table.lock().old_versions;
-        let spilled = &mut *self.spilled_snapshots.borrow_mut();
-        let (total_count, max_count) =
-            (&self.cache.preserved_page_count, self.cache.max_preserved_page_count);
-        for (page_number, page) in replaced {
-            let files = spilled.range(..end_lsn).flat_map(|(_, file)| file);
-            files.for_each(|file| file.add_page(page_number, &page));
-            let is_kept = old_versions.preserve_page(page_number, &page, end_lsn);
-            total_count.update(|count| count + usize::from(is_kept));
-        }
-        while total_count.get() > max_count
-            && let Some(Version { lsn, page_count }) =
-                old_versions.find_outdated_snapshot(max_count / SPILL_DIVISOR)
-        {
-            let file = match (self.spill_space.get(), spilled.values().flatten().count()) {
-                (_, MAX_SPILL_FILE_COUNT..) => {
-                    Err(create_expiry_error("The database has too many old snapshots."))
-                }
-                (Some(space), _) => SpillFile::create(space, self.database, page_count),
-                (None, _) => {
-                    Err(create_expiry_error("The node has no room for old page versions."))
-                }
-            };
-            if let Ok(file) = &file {
-                old_versions.list_pages(lsn).for_each(|(number, page)| file.add_page(number, page));
+        let version_count = {
+            let old_versions = &mut self.table.lock().old_versions;
+            let spilled = self.spilled_snapshots.borrow();
+            for (page_number, page) in replaced {
+                let files = spilled.range(..end_lsn).flat_map(|(_, file)| file);
+                files.for_each(|file| file.add_page(page_number, &page));
+                let is_kept = old_versions.preserve_page(page_number, &page, end_lsn);
+                self.cache.preserved_page_count.update(|count| count + usize::from(is_kept));
             }
-            let freed_count = old_versions.remove_snapshot(lsn);
-            total_count.update(|count| count - freed_count);
-            spilled.insert(lsn, file);
+            old_versions.count_versions()
+        };
+        if version_count > self.cache.get_min_spilled_count() {
+            self.cache.add_spill_candidate(&self.weak_self);
         }
+        while self.cache.preserved_page_count.get() > self.cache.max_preserved_page_count
+            && let Some(store) = self.cache.choose_spilled_store()
+        {
+            store.spill_oldest_snapshot();
+        }
+    }
+
+    fn count_versions(&self) -> usize {
+        self.table.lock().old_versions.count_versions()
+    }
+
+    fn has_max_spill_file_count(&self) -> bool {
+        self.spilled_snapshots.borrow().values().flatten().count() >= MAX_SPILL_FILE_COUNT
+    }
+
+    /// Moves the versions that the oldest snapshot in memory sees to a file, or else expires it.
+    fn spill_oldest_snapshot(&self) {
+        let old_versions = &mut self.table.lock().old_versions;
+        let Version { lsn, page_count } =
+            old_versions.find_oldest_snapshot().expect("each old version has a snapshot");
+        let file = match self.spill_space.get() {
+            _ if self.has_max_spill_file_count() => {
+                Err(create_expiry_error("The database has too many old snapshots."))
+            }
+            Some((space, account)) => SpillFile::create(space, account, self.database, page_count),
+            None => Err(create_expiry_error("The node has no room for old page versions.")),
+        };
+        if let Ok(file) = &file {
+            old_versions.list_pages(lsn).for_each(|(number, page)| file.add_page(number, page));
+        }
+        let freed_count = old_versions.remove_snapshot(lsn);
+        self.cache.preserved_page_count.update(|count| count - freed_count);
+        self.spilled_snapshots.borrow_mut().insert(lsn, file);
+    }
+}
+
+impl PageCache {
+    fn get_min_spilled_count(&self) -> usize {
+        self.max_preserved_page_count / SPILL_DIVISOR
+    }
+
+    fn add_spill_candidate(&self, store: &Weak<PageStore>) {
+        if !self.spill_candidates.borrow().iter().any(|candidate| candidate.ptr_eq(store)) {
+            self.remove_small_candidates();
+            self.spill_candidates.borrow_mut().push(store.clone());
+        }
+    }
+
+    fn remove_small_candidates(&self) {
+        let is_large = |store: Rc<PageStore>| store.count_versions() > self.get_min_spilled_count();
+        self.spill_candidates.borrow_mut().retain(|store| store.upgrade().is_some_and(is_large));
+    }
+
+    /// Returns the store with the most old versions, whichever store has committed. One that holds at
+    /// most half of the limit loses a snapshot only if no other can spill.
+    fn choose_spilled_store(&self) -> Option<Rc<PageStore>> {
+        self.remove_small_candidates();
+        let rank_store = |store: Rc<PageStore>| {
+            let version_count = store.count_versions();
+            let has_majority = version_count > self.max_preserved_page_count / 2;
+            // The snapshots of a backlog have many versions of a few pages, and end soon.
+            let page_count = store.table.lock().old_versions.count_pages();
+            (has_majority || page_count > self.get_min_spilled_count()).then(|| {
+                ((has_majority || !store.has_max_spill_file_count(), version_count), store)
+            })
+        };
+        let candidates = self.spill_candidates.borrow();
+        let ranked = candidates.iter().filter_map(Weak::upgrade).filter_map(rank_store);
+        ranked.max_by_key(|(rank, _)| *rank).map(|(_, store)| store)
     }
 }
 

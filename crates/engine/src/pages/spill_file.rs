@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use celldb_protocol::page::verify_page;
 use celldb_protocol::{DatabaseId, PAGE_SIZE, Page, PageNumber};
+use celldb_quota::{Account, FileCharge};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use fixedbitset::FixedBitSet;
 
@@ -30,12 +31,27 @@ pub(crate) struct SpillSpace {
     /// Limit on the pages that wait in memory for the disk.
     max_backlog_page_count: usize,
     backlog_page_count: Cell<usize>,
+    /// Includes all open files.
+    files: RefCell<Vec<Weak<SpillFile>>>,
 }
 
 impl SpillSpace {
     pub fn new(directory: PathBuf, max_backlog_bytes: usize) -> Rc<Self> {
         let max_backlog_page_count = max_backlog_bytes / PAGE_SIZE;
-        Rc::new(Self { directory, max_backlog_page_count, backlog_page_count: Cell::new(0) })
+        let (backlog_page_count, files) = Default::default();
+        Rc::new(Self { directory, max_backlog_page_count, backlog_page_count, files })
+    }
+
+    /// Returns the file with the largest backlog, of the database whose files have the largest in total.
+    fn find_largest_backlog(&self) -> Option<Rc<SpillFile>> {
+        let files = Vec::from_iter(self.files.borrow().iter().filter_map(Weak::upgrade));
+        let mut page_counts = BTreeMap::<DatabaseId, usize>::new();
+        for file in &files {
+            *page_counts.entry(file.database).or_default() += file.backlog.borrow().len();
+        }
+        files
+            .into_iter()
+            .max_by_key(|file| (page_counts[&file.database], file.backlog.borrow().len()))
     }
 }
 
@@ -46,6 +62,7 @@ pub(super) struct SpillFile {
     page_count: u32,
     /// It has no name, so the operating system deletes it when it is closed. `None` during `drop`.
     file: Option<Arc<File>>,
+    charge: RefCell<FileCharge>,
     pages: RefCell<FixedBitSet>,
     /// Those of `pages` that are not in the file yet. A task writes them while there is any.
     backlog: RefCell<BTreeMap<PageNumber, Arc<Page>>>,
@@ -56,22 +73,27 @@ pub(super) struct SpillFile {
 impl SpillFile {
     pub fn create(
         space: &Rc<SpillSpace>,
+        account: &Account,
         database: DatabaseId,
         page_count: u32,
     ) -> SqlResult<Rc<Self>> {
         let file = tempfile::tempfile_in(&space.directory).map_err(convert_error)?;
         let (pages, backlog, recently_read, failure) = Default::default();
-        let (space, file) = (space.clone(), Some(Arc::new(file)));
-        Ok(Rc::new(Self {
-            space,
+        let spill_file = Rc::new(Self {
+            space: space.clone(),
             database,
             page_count,
-            file,
+            file: Some(Arc::new(file)),
+            charge: RefCell::new(FileCharge::new(account)),
             pages,
             backlog,
             recently_read,
             failure,
-        }))
+        });
+        let files = &mut *space.files.borrow_mut();
+        files.retain(|file| file.strong_count() > 0);
+        files.push(Rc::downgrade(&spill_file));
+        Ok(spill_file)
     }
 
     /// Fails if any page could not be kept.
@@ -85,9 +107,13 @@ impl SpillFile {
         if page_number >= self.page_count || self.contains(page_number) != Ok(false) {
             return;
         }
-        if self.space.backlog_page_count.get() >= self.space.max_backlog_page_count {
-            return self
-                .fail(create_expiry_error("Pages change faster than the node's disk writes."));
+        if self.space.backlog_page_count.get() >= self.space.max_backlog_page_count
+            && let Some(largest) = self.space.find_largest_backlog()
+        {
+            largest.fail(create_expiry_error("Pages change faster than the node's disk writes."));
+            if Rc::ptr_eq(&largest, self) {
+                return;
+            }
         }
         self.pages.borrow_mut().grow_and_insert(page_number as usize);
         self.space.backlog_page_count.update(|count| count + 1);
@@ -159,6 +185,10 @@ async fn write_backlog(spill: Weak<SpillFile>) {
     while let Some(spill) = spill.upgrade() {
         let copy = |(&page_number, page): (_, &Arc<Page>)| (page_number, **page);
         let batch: Vec<_> = spill.backlog.borrow().iter().take(PAGES_PER_WRITE).map(copy).collect();
+        let growth = (batch.len() * PAGE_SIZE) as u64;
+        if let Err(error) = spill.charge.borrow_mut().add_bytes(growth, &spill.space.directory) {
+            return spill.fail(convert_error(error));
+        }
         let write = spill.use_file(move |file| {
             let write_page = |(number, page): &(PageNumber, Page)| {
                 file.write_all_at(page, get_offset(*number)).map(|()| *number)

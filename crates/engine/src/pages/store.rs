@@ -12,6 +12,7 @@ use celldb_btree::PageId;
 use celldb_protocol::moves::MovedTo;
 use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
 use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber, Round};
+use celldb_quota::Account;
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::buffer::copy_page;
@@ -46,6 +47,7 @@ const _: () = assert!(MAX_PAGES_PER_FETCH <= MAX_FETCH_PAGE_COUNT);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct PageStore {
+    pub(super) weak_self: Weak<Self>,
     pub(super) database: DatabaseId,
     pub(super) log: Rc<dyn DatabaseLog>,
     pub(super) cache: Rc<PageCache>,
@@ -59,8 +61,8 @@ pub(crate) struct PageStore {
     cached_bytes: Cell<usize>,
     /// These are older than the table's snapshots. Each has its versions in a file, or has lost them.
     pub(super) spilled_snapshots: RefCell<BTreeMap<Lsn, SqlResult<Rc<SpillFile>>>>,
-    /// Without it, a snapshot expires instead of spilling.
-    pub spill_space: OnceCell<Rc<SpillSpace>>,
+    /// Without it, a snapshot expires instead of spilling. The files are charged to the account.
+    pub spill_space: OnceCell<(Rc<SpillSpace>, Account)>,
     pub(super) newest_snapshot: RefCell<Weak<Snapshot>>,
     newest_evicted_lsn: Cell<Lsn>,
     pub commit_lock: CommitLock,
@@ -75,7 +77,8 @@ impl PageStore {
     pub fn new(database: DatabaseId, log: Rc<dyn DatabaseLog>, cache: Rc<PageCache>) -> Rc<Self> {
         cache.store_count.update(|count| count + 1);
 
-        Rc::new(Self {
+        Rc::new_cyclic(|weak_self| Self {
+            weak_self: weak_self.clone(),
             database,
             log,
             cache,

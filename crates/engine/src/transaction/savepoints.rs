@@ -5,9 +5,14 @@ use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transaction::RowStore;
 
 use super::{Transaction, TransactionOptions};
+use crate::memory::MemoryCharge;
 use crate::preemption::run_uncancellable;
 
 const MAX_SAVEPOINT_DEPTH: usize = 10_000;
+/// The memory of a savepoint, here and in its session.
+const SAVEPOINT_BYTES: usize = 1024;
+/// Drivers ignore the errors of the savepoints that they create, so the first ones are never refused.
+const MIN_CHARGED_DEPTH: usize = 64;
 
 /// Valid until it is released, or until an enclosing savepoint is released or restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +25,7 @@ pub(super) struct SavepointMark {
     state: TransactionState,
     /// As in PostgreSQL, `READ ONLY` ends with the savepoint in which it was set.
     is_read_only: bool,
+    _memory: MemoryCharge,
 }
 
 impl Transaction {
@@ -36,10 +42,13 @@ impl Transaction {
                 "a transaction can have at most {MAX_SAVEPOINT_DEPTH} open savepoints"
             ));
         }
+        let memory = MemoryCharge::new(&self.context.session.database.memory);
+        memory.resize(if depth < MIN_CHARGED_DEPTH { 0 } else { SAVEPOINT_BYTES })?;
         self.savepoints.push(SavepointMark {
             rows: self.context.rows.create_savepoint()?,
             state: self.get_sql_state(),
             is_read_only: self.get_options().is_read_only,
+            _memory: memory,
         });
         Ok(Savepoint { depth })
     }

@@ -61,3 +61,29 @@ fn snapshot_expires_if_the_node_has_no_scratch_disk() {
         assert_eq!([report.run(SUM_FEES), fixture.run(SUM_FEES)], ["40001", "8000"]);
     });
 }
+
+#[test]
+fn idle_reader_of_another_database_expires_no_snapshot() {
+    run_snapshot_test(std::env::temp_dir(), |archive| {
+        let shop = Fixture::create(&archive.engine);
+        shop.connect().run_all(
+            "CREATE TABLE payments (id int PRIMARY KEY, fee int, body text);
+             INSERT INTO payments SELECT id, 0, repeat('x', 3000) FROM generate_series(0, 99) id",
+        );
+        let [idle_reader] = archive.begin(BEGIN_REPORT);
+        let mut ids = 0..;
+        while archive.engine.get_statistics().snapshot_bytes < SNAPSHOT_BYTES {
+            let id = ids.next().unwrap();
+            archive.connect().run_all(&format!("UPDATE payments SET fee = 1 WHERE id = {id}"));
+        }
+        let reports: [_; 20] = std::array::from_fn(|id| {
+            let [report] = shop.begin(BEGIN_REPORT);
+            shop.connect().run_all(&format!("UPDATE payments SET fee = 1 WHERE id = {id}"));
+            assert!(shop.engine.get_statistics().snapshot_bytes <= SNAPSHOT_BYTES);
+            report
+        });
+        let expected_sums = std::array::from_fn(|sum| sum.to_string());
+        assert_eq!(reports.map(|report| report.run(SUM_FEES)), expected_sums);
+        assert_eq!(idle_reader.run(SUM_FEES), "0");
+    });
+}

@@ -281,6 +281,16 @@ impl SessionServer {
         }
     }
 
+    /// Returns the memory that all sessions have charged outside the engine.
+    pub fn get_charged_bytes(&self) -> usize {
+        self.shared.get_charged_bytes()
+    }
+
+    /// Returns the size of the cache of the plans of clients' statements.
+    pub fn get_cached_plan_bytes(&self) -> usize {
+        self.shared.get_cached_bytes()
+    }
+
     /// Returns whether a session of `group` has state outside transactions that a handoff loses.
     pub fn has_session_state(&self, group: GroupId) -> bool {
         let slots = self.slots.borrow();

@@ -95,6 +95,14 @@ impl SharedState {
         }
     }
 
+    pub fn get_charged_bytes(&self) -> usize {
+        self.pools.memory.get_used_amount() + self.pools.plans.get_used_amount()
+    }
+
+    pub fn get_cached_bytes(&self) -> usize {
+        self.plans.get_byte_count()
+    }
+
     fn get_accounts(&self, database: DatabaseId) -> Rc<Quotas<Account>> {
         let open_accounts = || Rc::new(self.pools.open_accounts());
         Rc::clone(self.accounts.borrow_mut().entry(database).or_insert_with(open_accounts))

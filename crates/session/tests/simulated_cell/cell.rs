@@ -195,7 +195,7 @@ impl DatabaseDirectory for Directory {
 }
 
 pub struct ComputeNode {
-    engine: Engine,
+    pub engine: Engine,
     options: EngineOptions,
     directory: Rc<Directory>,
     pub server: Rc<SessionServer>,

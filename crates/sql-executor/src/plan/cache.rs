@@ -62,6 +62,13 @@ impl PlanCache {
         }
     }
 
+    /// Returns the estimated size of all three caches.
+    pub fn get_byte_count(&self) -> usize {
+        self.plans.get_byte_count()
+            + self.function_statements.get_byte_count()
+            + self.key_statements.get_byte_count()
+    }
+
     /// Returns the size of the plan of `text`, which is closer if that `plan` is known.
     pub fn estimate_plan_bytes(text: &str, plan: Option<&Plan>) -> usize {
         let node_count = plan.and_then(Plan::find_statement).map_or(0, |data| data.node_count);

@@ -1,13 +1,13 @@
 //! Temporary files, and the limits on the memory and disk space of operators.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use celldb_quota::get_available_bytes;
+use celldb_quota::{FileCharge, find_account, get_available_bytes};
 use celldb_sql_types::{SqlError, SqlResult, check_interrupt, drop_in_background, sql_error};
 
 const BYTES_PER_MEMORY_CHECK: usize = 256 << 10;
@@ -78,11 +78,14 @@ pub(super) struct SpillFile {
     space: Rc<WorkSpace>,
     file: OnceCell<File>,
     size: Cell<u64>,
+    /// Absent until a statement of a database writes to the file.
+    charge: RefCell<Option<FileCharge>>,
 }
 
 impl SpillFile {
     pub fn new(space: &Rc<WorkSpace>) -> Rc<Self> {
-        Rc::new(Self { space: Rc::clone(space), file: OnceCell::new(), size: Cell::new(0) })
+        let (file, size, charge) = Default::default();
+        Rc::new(Self { space: Rc::clone(space), file, size, charge })
     }
 
     pub fn get_space(&self) -> &Rc<WorkSpace> {
@@ -99,12 +102,24 @@ impl SpillFile {
                 "temporary file size exceeds the limit of {limit} bytes"
             ));
         }
+        self.charge_bytes(length).map_err(convert_error)?;
         let offset = self.size.get();
         self.open()?.write_all_at(bytes, offset).map_err(convert_error)?;
         for counter in [&self.size, &self.space.file_bytes, &self.space.spilled_bytes] {
             counter.update(|byte_count| byte_count + length);
         }
         Ok(offset)
+    }
+
+    fn charge_bytes(&self, byte_count: u64) -> io::Result<()> {
+        let charge = &mut *self.charge.borrow_mut();
+        if charge.is_none() {
+            *charge = find_account().as_ref().map(FileCharge::new);
+        }
+        match (charge, &self.space.limits.temporary_directory) {
+            (Some(charge), Some(directory)) => charge.add_bytes(byte_count, directory),
+            _ => Ok(()),
+        }
     }
 
     pub fn read(&self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
@@ -133,7 +148,9 @@ impl Drop for SpillFile {
 
 fn convert_error(error: io::Error) -> SqlError {
     match error.kind() {
-        io::ErrorKind::StorageFull => sql_error!(DISK_FULL, "no space for a temporary file"),
+        io::ErrorKind::StorageFull => {
+            sql_error!(DISK_FULL, "no space for a temporary file: {error}")
+        }
         _ => sql_error!(IO_ERROR, "cannot access a temporary file: {error}"),
     }
 }

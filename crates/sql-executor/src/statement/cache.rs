@@ -1,22 +1,24 @@
 //! A cache of compiled statements that is bounded by their estimated size.
 
+mod variant_charge;
+
 use std::hash::Hash;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use celldb_sql_catalog::Catalog;
 use celldb_sql_types::drop_in_background;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub(super) use self::variant_charge::VariantCharge;
 use super::DataStatement;
 use crate::rows::MAX_INLINE_DROP_BYTES;
 
-/// These two cover a bound tree, in which views are expanded, and its first physical plan.
+/// These two cover a bound tree, in which views are expanded, and a first physical plan of
+/// a similar size. [`VariantCharge`] has the rest.
 const BYTES_PER_STATEMENT: usize = 8192;
 const BYTES_PER_TREE_NODE: usize = 1024;
-const BYTES_PER_VARIANT: usize = 2048;
-const BYTES_PER_VARIANT_NODE: usize = 256;
 /// A statement keeps its catalog, whose indexes no other version of the schema shares.
 const BYTES_PER_CATALOG_OBJECT: usize = 256;
 
@@ -34,79 +36,103 @@ pub(crate) trait CacheEntry: Send + Sync + 'static {
 
 /// New and reused entries go to the young generation. When that holds half of the capacity, it
 /// replaces the old one.
-pub(crate) struct StatementCache<Key, Entry> {
-    generation_capacity_bytes: usize,
-    /// Each cached statement adds its further physical plans to this.
-    young_bytes: Arc<AtomicUsize>,
+pub(crate) struct StatementCache<Key, Entry: CacheEntry> {
+    usage: Arc<CacheUsage>,
     generations: Mutex<Generations<Key, Entry>>,
 }
 
-struct Generations<Key, Entry> {
+struct Generations<Key, Entry: CacheEntry> {
     /// By the hash of the catalog, and the key within it.
-    young: FxHashMap<(u128, Key), Arc<Entry>>,
-    old: FxHashMap<(u128, Key), Arc<Entry>>,
+    young: FxHashMap<(u128, Key), CachedEntry<Entry>>,
+    old: FxHashMap<(u128, Key), CachedEntry<Entry>>,
     /// The catalogs that `young_bytes` includes.
     young_catalog_hashes: FxHashSet<u128>,
+    /// The size that `old` had when it was young.
+    old_bytes: usize,
 }
 
-/// The size of a statement's physical plans after the first.
-#[derive(Default)]
-pub(super) struct VariantCharge {
-    byte_count: AtomicUsize,
-    cache_bytes: OnceLock<Arc<AtomicUsize>>,
+/// Makes a cache cover the [`VariantCharge`] of an entry for as long as it has that entry.
+struct CachedEntry<Entry: CacheEntry>(Arc<Entry>);
+
+impl<Entry: CacheEntry> Drop for CachedEntry<Entry> {
+    fn drop(&mut self) {
+        self.0.find_statement().inspect(|statement| statement.variant_charge.set_cache(None));
+    }
 }
 
-impl VariantCharge {
-    /// Takes the node count of each physical plan. The charge never shrinks.
-    pub fn update(&self, node_counts: impl Iterator<Item = usize>) {
-        let measure = |node_count| BYTES_PER_VARIANT + BYTES_PER_VARIANT_NODE * node_count;
-        let byte_count: usize = node_counts.skip(1).map(measure).sum();
-        let growth = byte_count.saturating_sub(self.byte_count.fetch_max(byte_count, Relaxed));
-        if let Some(cache_bytes) = self.cache_bytes.get() {
-            cache_bytes.fetch_add(growth, Relaxed);
+impl<Entry: CacheEntry> CachedEntry<Entry> {
+    fn get_excess_bytes(&self) -> usize {
+        self.0.find_statement().map_or(0, |statement| statement.variant_charge.get_byte_count())
+    }
+}
+
+/// What a cache shares with its statements, which grow when they are planned.
+struct CacheUsage {
+    generation_capacity_bytes: usize,
+    young_bytes: AtomicUsize,
+    /// Whether an entry has outgrown a whole generation.
+    has_oversized_entry: AtomicBool,
+}
+
+impl CacheUsage {
+    /// Follows the growth of an entry to `byte_count`. Returns whether the cache covers `growth`.
+    fn add_growth(&self, growth: usize, byte_count: usize) -> bool {
+        if byte_count > self.generation_capacity_bytes {
+            self.has_oversized_entry.store(true, Relaxed);
+            return false;
         }
+        // The executions of prepared statements do not use the cache, so they start no generation.
+        self.young_bytes.fetch_add(growth, Relaxed) <= self.generation_capacity_bytes
     }
 }
 
 impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<Key, Entry> {
     pub fn new(capacity_bytes: usize) -> Self {
-        let (young, old, young_catalog_hashes) = Default::default();
+        let (young, old, young_catalog_hashes, old_bytes) = Default::default();
         Self {
-            generation_capacity_bytes: capacity_bytes / 2,
-            young_bytes: Arc::default(),
-            generations: Mutex::new(Generations { young, old, young_catalog_hashes }),
+            usage: Arc::new(CacheUsage {
+                generation_capacity_bytes: capacity_bytes / 2,
+                young_bytes: AtomicUsize::new(0),
+                has_oversized_entry: AtomicBool::new(false),
+            }),
+            generations: Mutex::new(Generations { young, old, young_catalog_hashes, old_bytes }),
         }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.lock_generations(0).old_bytes + self.usage.young_bytes.load(Relaxed)
     }
 
     pub fn find(&self, catalog_hash: u128, key: Key) -> Option<Arc<Entry>> {
         let mut generations = self.lock_generations(0);
         if let Some(entry) = generations.young.get(&(catalog_hash, key)) {
-            return Some(Arc::clone(entry));
+            return Some(Arc::clone(&entry.0));
         }
-        let entry = generations.old.remove(&(catalog_hash, key))?;
+        let entry = Arc::clone(&generations.old.remove(&(catalog_hash, key))?.0);
         drop(generations);
         self.insert(catalog_hash, key, Arc::clone(&entry));
         Some(entry)
     }
 
     pub fn insert(&self, catalog_hash: u128, key: Key, entry: Arc<Entry>) {
-        let charge = entry.find_statement().map(|statement| &statement.variant_charge);
-        let mut byte_count =
-            entry.estimate_bytes() + charge.map_or(0, |charge| charge.byte_count.load(Relaxed));
-        // One bulk statement must not evict the plans of every tenant.
-        if byte_count > self.generation_capacity_bytes / 8 {
+        let (entry, capacity_bytes) = (CachedEntry(entry), self.usage.generation_capacity_bytes);
+        let (estimated_bytes, excess_bytes) = (entry.0.estimate_bytes(), entry.get_excess_bytes());
+        // One bulk statement must not evict the plans of every tenant. A short statement on thousands of
+        // partitions may be larger, because it is likely to run again.
+        if estimated_bytes > capacity_bytes / 8 || excess_bytes > capacity_bytes {
             return;
         }
-        if let Some(charge) = charge {
-            charge.cache_bytes.get_or_init(|| Arc::clone(&self.young_bytes));
-        }
+        let mut byte_count = estimated_bytes + excess_bytes;
         let mut generations = self.lock_generations(byte_count);
-        if let Some(catalog) = entry.find_catalog()
+        if let Some(catalog) = entry.0.find_catalog()
             && generations.young_catalog_hashes.insert(catalog_hash)
         {
             byte_count += BYTES_PER_CATALOG_OBJECT * catalog.count_objects();
         }
-        self.young_bytes.fetch_add(byte_count, Relaxed);
+        self.usage.young_bytes.fetch_add(byte_count, Relaxed);
+        if let Some(statement) = entry.0.find_statement() {
+            statement.variant_charge.set_cache(Some(&self.usage));
+        }
         generations.young.insert((catalog_hash, key), entry);
     }
 
@@ -115,17 +141,27 @@ impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<K
     fn lock_generations(&self, added_bytes: usize) -> MutexGuard<'_, Generations<Key, Entry>> {
         // The cache is valid between any two of its operations, so a poisoned lock is usable.
         let mut generations = self.generations.lock().unwrap_or_else(PoisonError::into_inner);
-        let Generations { young, old, young_catalog_hashes } = &mut *generations;
+        let Generations { young, old, young_catalog_hashes, old_bytes } = &mut *generations;
+        let CacheUsage { generation_capacity_bytes, young_bytes, has_oversized_entry } =
+            &*self.usage;
+        if has_oversized_entry.load(Relaxed) {
+            has_oversized_entry.store(false, Relaxed);
+            for entries in [&mut *young, &mut *old] {
+                let oversized = entries
+                    .extract_if(|_, entry| entry.get_excess_bytes() > *generation_capacity_bytes);
+                drop_in_background(Vec::from_iter(oversized));
+            }
+        }
         // One entry may exceed the capacity together with its catalog.
-        if self.young_bytes.load(Relaxed) + added_bytes > self.generation_capacity_bytes
+        if young_bytes.load(Relaxed) + added_bytes > *generation_capacity_bytes
             && (added_bytes > 0 || young.len() > 1)
         {
             let evicted = std::mem::replace(old, std::mem::take(young));
-            if self.generation_capacity_bytes > MAX_INLINE_DROP_BYTES {
+            if *generation_capacity_bytes > MAX_INLINE_DROP_BYTES {
                 drop_in_background(evicted);
             }
             young_catalog_hashes.clear();
-            self.young_bytes.store(0, Relaxed);
+            *old_bytes = young_bytes.swap(0, Relaxed);
         }
         generations
     }

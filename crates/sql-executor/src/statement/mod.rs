@@ -12,6 +12,7 @@ mod statistics;
 
 use std::sync::{Arc, Mutex};
 
+use celldb_quota::measure_allocations;
 use celldb_sql_binder::Binder;
 use celldb_sql_binder::tree::{self, Step};
 use celldb_sql_catalog::{Catalog, Object, Oid};
@@ -101,22 +102,23 @@ impl DataStatement {
         let mut used_ids = findings.usage.object_ids.clone();
         used_ids.extend(findings.row_type_oids.iter().chain(&findings.lookup_ids));
         used_ids.extend(tree.table_locks.iter().map(|lock| lock.table_id));
+        let ((partition_samples, schemas), schema_bytes) = measure_allocations(|| {
+            let samples =
+                partitioned_tables.clone().map(|table| PartitionSample::new(table, catalog));
+            let leaves = partitioned_tables.flat_map(|table| catalog.list_leaves(table.id));
+            let schemas = tables.chain(leaves).map(|table| create_table_schema(table, catalog));
+            Ok((samples.collect(), schemas.collect::<SqlResult<_>>()?))
+        })?;
         Ok(Self {
-            partition_samples: partitioned_tables
-                .clone()
-                .map(|table| PartitionSample::new(table, catalog))
-                .collect(),
-            schemas: tables
-                .chain(partitioned_tables.flat_map(|table| catalog.list_leaves(table.id)))
-                .map(|table| create_table_schema(table, catalog))
-                .collect::<SqlResult<_>>()?,
+            partition_samples,
+            schemas,
             catalog: Arc::clone(catalog),
             eager_calls: (!calls.is_empty())
                 .then(|| CompiledExpressions::new(calls, None, catalog)),
             node_count: binder.get_node_count(),
             plan_bytes: binder.get_charged_bytes(),
             variants: PlanVariants::default(),
-            variant_charge: VariantCharge::default(),
+            variant_charge: VariantCharge::new(schema_bytes, binder.get_node_count()),
             table_locks: table_locks.collect(),
             may_run_functions: findings.calls_user_function || has_trigger,
             reads_view: (findings.usage.object_ids.iter())

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use celldb_quota::{WorkingMemory, measure_allocations};
 use celldb_sql_parser::ast::Explain;
 use celldb_sql_planner::{Explanation, PlanRequest, PlanVariant, explain_plan, plan_statement};
 use celldb_sql_types::{SqlResult, Value};
@@ -18,16 +19,19 @@ impl DataStatement {
         parameters: &[Value],
         environment: &Environment,
     ) -> SqlResult<Arc<PlanVariant<CompiledPlan>>> {
-        let mut is_new = false;
+        let mut compiled_bytes = None;
         let variant = self.run_planner(parameters, environment, |request| {
             self.variants.get_or_plan(&self.tree, request, |plan| {
-                is_new = true;
-                CompiledPlan::new(&plan, self, None)
+                let (compiled, byte_count) =
+                    measure_allocations(|| CompiledPlan::new(&plan, self, None))?;
+                compiled_bytes = Some(byte_count);
+                Ok(compiled)
             })
         })?;
-        if is_new {
+        if let Some(compiled_bytes) = compiled_bytes {
             let variants = self.variants.list_variants();
-            self.variant_charge.update(variants.iter().map(|variant| variant.node_count));
+            let node_counts = variants.iter().map(|variant| variant.node_count);
+            self.variant_charge.update(node_counts, compiled_bytes, self.node_count);
         }
         Ok(variant)
     }
@@ -42,7 +46,10 @@ impl DataStatement {
             .run_planner(parameters, environment, |request| plan_statement(&self.tree, request))?;
         let (mut profile, mut execution) = (Profile::default(), None);
         if explain.is_analyzed {
-            let compiled = CompiledPlan::new(&plan, self, Some(&mut profile))?;
+            let (compiled, byte_count) =
+                measure_allocations(|| CompiledPlan::new(&plan, self, Some(&mut profile)))?;
+            let mut memory = WorkingMemory::default();
+            memory.resize(byte_count)?;
             let start_time = Instant::now();
             let mut run = PlanRun::start(&compiled, self, parameters, environment)?;
             let row_count =

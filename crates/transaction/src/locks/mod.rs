@@ -34,6 +34,8 @@ pub use wait::LockWaiter;
 
 /// A table that has grown further is freed when it becomes empty.
 const MAX_SPARE_CAPACITY: usize = 64;
+/// A larger table shrinks when it is nearly empty, because only its locks are charged to the database.
+const MIN_SHRUNK_CAPACITY: usize = 8192;
 
 thread_local! {
     /// The table that has last become empty. It is still in the CPU cache, and an idle database has none.
@@ -257,6 +259,8 @@ impl LockTable {
                 && spare_queues.capacity() <= MAX_SPARE_CAPACITY
             {
                 _ = SPARE_QUEUES.try_with(|spare| spare.set(spare_queues));
+            } else if queues.capacity() > MIN_SHRUNK_CAPACITY.max(8 * queues.len()) {
+                queues.shrink_to_fit();
             }
         }
     }

@@ -27,6 +27,9 @@ const WRITES_PER_PREFETCH: usize = 128;
 const MIN_FLUSH_DIVISOR: usize = 16;
 /// Each flush copies the index pages that it changes, so later ones have this part of all earlier ones.
 const FLUSH_GROWTH_DIVISOR: usize = 4;
+/// The writes of this many flushes stay in memory without a charge. Each statement keeps those of its
+/// first flush, and only one transaction of a database has a draft.
+const EXEMPT_FLUSH_COUNT: usize = 2;
 
 /// The command that has last written each row that is now in the draft.
 pub(super) type FlushedWriters = FxHashMap<TableId, RangeInclusiveMap<RowId, CommandId>>;
@@ -150,7 +153,9 @@ impl Transaction {
         let lock_bytes =
             (self.locks.get_lock_count() + self.increments.get_counts().0) * LOCK_BYTES;
         let read_bytes = self.reads.borrow().get_byte_count();
-        self.host.set_memory_usage(lock_bytes + read_bytes + self.writes.borrow().get_byte_count())
+        let exempt_bytes = self.manager.limits.buffered_bytes.saturating_mul(EXEMPT_FLUSH_COUNT);
+        let write_bytes = self.writes.borrow().get_byte_count(exempt_bytes);
+        self.host.set_memory_usage(lock_bytes + read_bytes + write_bytes)
     }
 
     /// Returns whether `table` is pinned. A wait could deadlock two large transactions that PostgreSQL
