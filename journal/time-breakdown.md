@@ -13,7 +13,7 @@ One 32-core machine does not hold a full cold cell at its peak, and its nodes sh
 
 ## One cell, with a proxy that knows all gateways
 
-Eleven runs with `--proxy` on one set of 54 machines of the kind [below](#one-cell-at-2969102d), in this order. All are `zone-outage` but the last. `3c2a4991` has the safety fixes, `2774d768` also placement by demand, `900b0bb6` also the discovery of gateways, and `7716bd36` also the [choice of page replicas](slow-page-replicas.md). The hypervisor withheld 20-40 of the 168 cores, more as time went on. **The S3 server's disk filled during the sixth run,** so later runs are not comparable with earlier ones. No answer was wrong.
+Eleven runs with `--proxy` on one set of 54 machines of the kind [below](#one-cell-at-2969102d), in this order. All are `zone-outage` but the last. `3c2a4991` has the safety fixes, `2774d768` also placement by demand, `900b0bb6` also the discovery of gateways, and `7716bd36` also the [choice of page replicas](slow-page-replicas.md). The hypervisor withheld 15-38 of the 168 cores, more as time went on. **The S3 server's disk filled during the sixth run,** so later runs are not comparable with earlier ones. No answer was wrong.
 
 | Build | Longest payment: before, zone dark, afterwards, s | Pipelined p50: before, zone dark, ms | Groups acquired with the zone dark; 22 are takeovers | Fetches per request then | CPU withheld per request then, µs | Failed |
 |---|---|---|---|---|---|---|
@@ -31,7 +31,7 @@ Eleven runs with `--proxy` on one set of 54 machines of the kind [below](#one-ce
 
 - With discovery, the longest payment of an outage took 4.5-17 s. Without it, that took 16-42 s. That is no alternating comparison of three runs each.
 - The median without a fault follows the withheld CPU, not the build. The higher median that was seen [before](#one-cell-in-turn-with-84ff84c6) did not repeat.
-- **The promise was broken in the last run.** With 41 cores withheld, the cell was 18 s behind before any fault, and it never caught up.
+- **The promise was broken in the last run.** With 38 cores withheld, the cell was 18 s behind before any fault, and it never caught up.
 - Light groups still move too often with a zone dark: one moved seven times in 23 s. Most nodes are then near the busy threshold, and a shed group may fill its target to that threshold. Fetches rise with the handoffs. A lower limit for targets was not tried, because these machines vary more between runs than it could gain.
 - While the store refused writes, log nodes used 321-349 instead of 262-274 µs of CPU and 2.0-2.4 instead of 1.4-1.6 device reads per request without a fault. The archivers probably read their uploads again for each attempt; that was not profiled.
 
