@@ -56,6 +56,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [placement](placement.md) | Placement by bytes and load | |
 | [disk-time](disk-time.md) | Reads per page and merges on a saturated disk | |
 | [bulk-insert-prefetch](bulk-insert-prefetch.md) | Fetches of bulk inserts in batches | |
+| [slow-page-replicas](slow-page-replicas.md) | Leaving and replacing a slow page replica | |
 
 ### Transactions
 
@@ -122,6 +123,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [reconnect-storms](reconnect-storms.md) | The queue of logins | |
 | [credentials](credentials.md) | Two valid passwords for one user | |
 | [session-costs](session-costs.md) | The cost of gateways and sessions | |
+| [session-transfers](session-transfers.md) | Moving an open session to another gateway | |
 
 ### Load and isolation
 
@@ -144,6 +146,9 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [statement-limits](statement-limits.md) | Yielding inside one statement | Partly SQLite |
 | [reader-threads](reader-threads.md) | Look-ups on a shared page table | |
 | [hot-tenant](hot-tenant.md) | One busy database, and the first reader thread | Replay. The reader was [replaced](reader-threads.md) |
+| [growth-audit](growth-audit.md) | Finding work that grows faster than its input | |
+| [memory-audit](memory-audit.md) | Comparing allocated and charged memory | |
+| [large-commit-and-starved-request](large-commit-and-starved-request.md) | Two stalls that remain | |
 
 ### Operations
 
@@ -198,6 +203,15 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: replication and failover
 
+- **Slow disks, pauses and members**:
+  [accept-state-refuses-old-nodes](bug-accept-state-refuses-old-nodes.md),
+  [drain-aborts-short-transactions](bug-drain-aborts-short-transactions.md),
+  [full-disk-ends-migrating-sessions](bug-full-disk-ends-migrating-sessions.md),
+  [lossy-zone-slows-direct-clients](bug-lossy-zone-slows-direct-clients.md),
+  [pause-ends-lock-holders](bug-pause-ends-lock-holders.md),
+  [slow-page-disk-delays-payments](bug-slow-page-disk-delays-payments.md),
+  [slow-page-disk-fills-logs](bug-slow-page-disk-fills-logs.md),
+  [substitute-cannot-be-removed](bug-substitute-cannot-be-removed.md)
 - **Forks and outdated maps**:
   [stale-owner-recreates-deleted-database](bug-stale-owner-recreates-deleted-database.md),
   [lost-copy-is-activated](bug-lost-copy-is-activated.md),
@@ -250,6 +264,9 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: storage
 
+- **Size limits**:
+  [slot-refuses-delete-at-size-limit](bug-slot-refuses-delete-at-size-limit.md),
+  [temporary-files-fill-shared-disk](bug-temporary-files-fill-shared-disk.md)
 - **Full disks**:
   [drop-uses-emergency-space](bug-drop-uses-emergency-space.md),
   [full-disk-refuses-drop](bug-full-disk-refuses-drop.md),
@@ -273,6 +290,9 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: backup and restore
 
+- **Stopped backups**:
+  [archive-error-hides-certificate](bug-archive-error-hides-certificate.md),
+  [forked-replica-stops-backups](bug-forked-replica-stops-backups.md)
 - **Moves and suspension**:
   [restores-fail-beside-moves](bug-restores-fail-beside-moves.md),
   [copies-omit-known-differences](bug-copies-omit-known-differences.md),
@@ -324,6 +344,22 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: sessions and clients
 
+- **Proxies, routers and streams**:
+  [cancellations-block-shared-router](bug-cancellations-block-shared-router.md),
+  [closed-stream-runs-sql](bug-closed-stream-runs-sql.md),
+  [forwarded-cells-share-limit](bug-forwarded-cells-share-limit.md),
+  [frozen-forwarder-keeps-locks](bug-frozen-forwarder-keeps-locks.md),
+  [hung-consumer-keeps-slot](bug-hung-consumer-keeps-slot.md),
+  [lock-holder-loses-known-result](bug-lock-holder-loses-known-result.md),
+  [proxy-has-no-login-queue](bug-proxy-has-no-login-queue.md),
+  [proxy-keeps-old-authority](bug-proxy-keeps-old-authority.md),
+  [proxy-saturates-last-gateway](bug-proxy-saturates-last-gateway.md),
+  [restart-cuts-forwarded-transactions](bug-restart-cuts-forwarded-transactions.md),
+  [restart-ends-proxy-listeners](bug-restart-ends-proxy-listeners.md),
+  [router-prefers-former-cell](bug-router-prefers-former-cell.md),
+  [router-splits-login-messages](bug-router-splits-login-messages.md),
+  [streams-end-or-ignore-cancellation](bug-streams-end-or-ignore-cancellation.md),
+  [tls-handover-stalls-move](bug-tls-handover-stalls-move.md)
 - **Closed clients**:
   [abandoned-request-commits-late](bug-abandoned-request-commits-late.md),
   [last-request-is-dropped](bug-last-request-is-dropped.md)
@@ -399,6 +435,15 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: transactions
 
+- **Needless waits and conflicts**:
+  [code-change-stops-writers](bug-code-change-stops-writers.md),
+  [compilation-reads-are-not-validated](bug-compilation-reads-are-not-validated.md),
+  [deferrable-key-ignores-open-delete](bug-deferrable-key-ignores-open-delete.md),
+  [dropped-partition-blocks-ddl](bug-dropped-partition-blocks-ddl.md),
+  [loaded-rows-count-as-existing](bug-loaded-rows-count-as-existing.md),
+  [slow-payments-outnumber-writers](bug-slow-payments-outnumber-writers.md),
+  [stalled-statement-reports-corruption](bug-stalled-statement-reports-corruption.md),
+  [undocumented-serialization-failures](bug-undocumented-serialization-failures.md)
 - **Retries and DDL**:
   [reservations-delay-other-transactions](bug-reservations-delay-other-transactions.md),
   [new-column-rebinds-name](bug-new-column-rebinds-name.md),
@@ -475,6 +520,13 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: SQL
 
+- **Valid statements**:
+  [binary-copy-refuses-valid-input](bug-binary-copy-refuses-valid-input.md),
+  [commit-action-uses-caller-privileges](bug-commit-action-uses-caller-privileges.md),
+  [reset-in-database-removes-general-setting](bug-reset-in-database-removes-general-setting.md),
+  [row-cast-blocks-drop-column](bug-row-cast-blocks-drop-column.md),
+  [undo-changes-new-definitions](bug-undo-changes-new-definitions.md),
+  [valid-statements-fail](bug-valid-statements-fail.md)
 - **Upgrades and notices**:
   [upgrade-changes-json-path](bug-upgrade-changes-json-path.md),
   [upgrade-changes-rows-and-comparisons](bug-upgrade-changes-rows-and-comparisons.md),
@@ -581,6 +633,18 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: load and isolation
 
+- **Time and memory of one tenant**:
+  [drop-owned-stalls-node](bug-drop-owned-stalls-node.md),
+  [enum-sort-stalls-node](bug-enum-sort-stalls-node.md),
+  [idle-reader-expires-other-snapshots](bug-idle-reader-expires-other-snapshots.md),
+  [legal-allocation-counts-as-crash](bug-legal-allocation-counts-as-crash.md),
+  [mixed-lock-queue-stalls-node](bug-mixed-lock-queue-stalls-node.md),
+  [nested-between-is-refused-late](bug-nested-between-is-refused-late.md),
+  [own-write-index-stalls-node](bug-own-write-index-stalls-node.md),
+  [published-partitions-stall-node](bug-published-partitions-stall-node.md),
+  [reader-workers-are-never-cancelled](bug-reader-workers-are-never-cancelled.md),
+  [uncharged-session-and-plan-memory](bug-uncharged-session-and-plan-memory.md),
+  [validation-stalls-node](bug-validation-stalls-node.md)
 - **Saturation**:
   [optional-move-ends-role-session](bug-optional-move-ends-role-session.md),
   [delayed-refusal-exceeds-timeout](bug-delayed-refusal-exceeds-timeout.md),
@@ -610,6 +674,12 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: operations
 
+- **Starts, cutovers and billing**:
+  [crash-loses-billing-records](bug-crash-loses-billing-records.md),
+  [failed-cutover-blocks-source](bug-failed-cutover-blocks-source.md),
+  [import-probes-refuse-valid-source](bug-import-probes-refuse-valid-source.md),
+  [short-demo-fails](bug-short-demo-fails.md),
+  [starved-region-never-counts-as-started](bug-starved-region-never-counts-as-started.md)
 - **Plans and upgrades**:
   [event-trigger-probe-waits](bug-event-trigger-probe-waits.md),
   [plan-ignores-busiest-database](bug-plan-ignores-busiest-database.md),
