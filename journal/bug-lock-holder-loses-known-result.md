@@ -6,7 +6,9 @@
 
 **Cause.** The new owner found the receipt, but discarded it when it could not restore the session's temporary table.
 
-**Fix.** If only ReadyForQuery remains of the request, the owner sends the stored answer, and then ends the session with 08006. A request that has taken the session's first lock still gets 08007, so that its client never acts on that lock.
+**Fix.** If only ReadyForQuery remains of the request, the owner sends the stored answer, and then ends the session with 08006. A request that has taken a session-level lock still gets 08007, so that its client never acts on that lock.
+
+**A regression.** The first version tested whether the session had retained nothing before the request. An independent tester (a model) showed that a session with a channel, a temporary table or another lock was then told that it had a lock which the next owner granted to someone else. The receipt now has `SessionLocks(true)` only if its own request has acquired something, and such a receipt gets 08007. Earlier owners write that entry for every lock holder, which is safe. `a_takeover_reports_no_new_lock_whatever_the_session_has_retained` tests it.
 
 **Not covered.** Where the outcome really is unknown, lib/pq still repeats the statement, as after a crash of PostgreSQL. `docs/clients.md` says how to avoid that.
 

@@ -266,6 +266,14 @@ impl Session {
         self.0.advisory_locks.borrow().list_session_locks().next().is_some()
     }
 
+    /// Returns whether the running request has acquired a session-level advisory lock, and still has it.
+    pub fn has_new_session_lock(&self) -> bool {
+        let locks = self.0.advisory_locks.borrow();
+        locks.list_session_locks().any(|lock| {
+            locks.count_earlier_acquisitions(lock) < locks.get_count(lock, LockScope::Session)
+        })
+    }
+
     /// Returns the newest catalog if it is in memory. It may not be durable, so no result may show it.
     pub fn find_loaded_catalog(&self) -> Option<Arc<Catalog>> {
         self.0.database.schema.borrow().as_ref().map(|schema| schema.catalog.clone())

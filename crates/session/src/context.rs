@@ -355,7 +355,8 @@ impl SessionContext for Context {
         let changes = [
             reported.as_ref().and_then(|old| settings.get_values().find_change(old)),
             engine.get_sequence_values(true).find_change(&self.receipt_sequence_values.borrow()),
-            (has_listen_command || engine.has_session_locks())
+            // This also tells a retry that the reply may report a lock, even if the session had one.
+            (has_listen_command || engine.has_new_session_lock())
                 .then_some(StateChange::SessionLocks(true)),
         ];
         for change in changes.into_iter().flatten() {

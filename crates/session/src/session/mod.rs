@@ -641,12 +641,15 @@ impl Session {
             metrics::counter!("celldb_compute_resolved_requests_total", "outcome" => outcome)
                 .increment(1);
             if let Some((data, progress)) = reply {
-                // A request that has taken the session's first lock must not seem to have succeeded.
-                let had_locks = state.has_session_locks;
+                // A request must not seem to have taken a lock that the takeover has released.
+                let has_new_lock = progress.changes.contains(&StateChange::SessionLocks(true));
                 state.apply_progress(progress.clone(), request);
                 (self.output.buffer, self.output.progress) = (data, progress);
                 // lib/pq repeats a statement that gets any FATAL error, also 08007.
-                if had_locks && self.has_lost_locks(&state) && self.try_complete_receipt(request) {
+                if !has_new_lock
+                    && self.has_lost_locks(&state)
+                    && self.try_complete_receipt(request)
+                {
                     self.attachment.terminate_after_commit(create_lost_locks_error());
                     return Ok(ControlFlow::Break(()));
                 }

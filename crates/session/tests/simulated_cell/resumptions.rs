@@ -259,6 +259,33 @@ fn a_lock_holder_gets_the_result_of_its_commit_before_a_takeover_ends_it() {
 }
 
 #[test]
+fn a_takeover_reports_no_new_lock_whatever_the_session_has_retained() {
+    const CLAIM: &str = "INSERT INTO items SELECT 7 WHERE pg_try_advisory_lock(7)";
+    for setup in
+        ["SELECT", "LISTEN jobs", "CREATE TEMP TABLE drafts ()", "SELECT pg_advisory_lock(1)"]
+    {
+        for text in [CLAIM, "INSERT INTO claims VALUES (7)"] {
+            run_scenario(async |cell| {
+                let deferred_claim = "CREATE TABLE claims (id int);
+                    CREATE FUNCTION claim() RETURNS trigger LANGUAGE plpgsql
+                        AS 'BEGIN PERFORM pg_advisory_lock(7); RETURN NULL; END';
+                    CREATE CONSTRAINT TRIGGER claim AFTER INSERT ON claims INITIALLY DEFERRED
+                        FOR EACH ROW EXECUTE FUNCTION claim()";
+                let answer = connect_with_table(&cell).await.query(deferred_claim).await;
+                assert!(!answer.contains("ERROR"), "{answer}");
+                let mut client = Client::connect(&cell, 0).await;
+                client.query(setup).await;
+                cell.get_log().set_stalled(true);
+                client.submit(Messages::new().query(text));
+                sleep_millis(100).await;
+                cell.fail_over(true);
+                assert_eq!(client.receive().await, "FATAL 08007", "{setup}; {text}");
+            });
+        }
+    }
+}
+
+#[test]
 fn a_cancellation_without_a_gateway_does_not_affect_a_later_request() {
     let mut copy = SessionCopy::after_login();
     let reply = ProxyReply { is_last: true, ..ProxyReply::default() };
