@@ -245,6 +245,19 @@ fn map_members_expose_old_disks_of_a_group_that_they_are_not_in() -> TestResult 
     Ok(())
 }
 
+#[test]
+fn compute_nodes_expose_the_rollback_of_a_single_commit() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.run_for(5 * SECOND)?;
+    take_backups(&mut cell, &LOG_NODES);
+    write_page(&mut cell)?;
+    cell.run_for(5 * SECOND)?;
+    cut_power(&mut cell)?;
+    cell.restart_nodes(&list_nodes(&LOG_NODES), Crash::Rollback);
+    cell.permit_fork();
+    cell.wait_until("the map has the rollback", |cell| cell.get_map().rollback.is_some())
+}
+
 /// No record commits after the snapshots, but the restarts advance the counters.
 #[test]
 fn cell_that_was_restored_from_snapshots_later_starts_without_a_zone() -> TestResult {

@@ -60,6 +60,9 @@ pub struct DiskClockStore {
     written_at: LogPosition,
     has_unwritten_changes: bool,
     deferred_advance_count: u32,
+    /// By how much a witness may be ahead without a rollback. A disk has every value that it has
+    /// published. A peer's copy may lack the last one, whose heartbeat may have reached no log node.
+    tolerance: u64,
 }
 
 impl DiskClockStore {
@@ -88,6 +91,7 @@ impl DiskClockStore {
             written_at: store.get_write_position(),
             has_unwritten_changes: false,
             deferred_advance_count: 0,
+            tolerance: 0,
         })
     }
 
@@ -147,6 +151,9 @@ impl DiskClockStore {
     /// Merges a peer's clocks. That erases the evidence of an old disk, which the caller must record
     /// first.
     pub fn merge(&mut self, clocks: &DiskClocks) {
+        if self.is_disk_old(clocks) {
+            self.tolerance = 1;
+        }
         self.has_unwritten_changes |= self.clocks.merge(clocks);
     }
 
@@ -178,8 +185,8 @@ impl DiskClockStore {
             self.witnessed_clocks.values().map(|clocks| clocks.get_clock(self.node).get_value());
         let witnessed_value =
             witnessed_values.max().unwrap_or(0).max(self.proven_clock.get_value());
-        // The last heartbeat before a crash may have reached no log node.
-        let is_behind = witnessed_value > self.clocks.get_clock(self.node).get_value() + 1;
+        let is_behind =
+            witnessed_value > self.clocks.get_clock(self.node).get_value() + self.tolerance;
         self.remaining_report_count = match is_voting && is_behind {
             true => ROLLBACK_REPORT_COUNT,
             false => self.remaining_report_count.saturating_sub(1),
@@ -208,8 +215,9 @@ impl DiskClockStore {
         }
     }
 
+    /// `clock` has just advanced, to a value that has not been published.
     fn skip_values(&mut self, clock: &mut DiskClock, skipped_count: u64) {
-        let range = clock.get_value() + 1..clock.get_value() + 1 + skipped_count;
+        let range = clock.get_value() + self.tolerance..clock.get_value() + 1 + skipped_count;
         clock.raise_value(range.end);
         if self.skipped_ranges.len() == MAX_SKIPPED_RANGE_COUNT {
             self.skipped_ranges.remove(0);
