@@ -13,3 +13,9 @@
 **Cost.** A database whose limit was lowered below its used size can no longer grow into its free pages.
 
 **Test.** `slot_refuses_delete_at_size_limit.py`.
+
+## Deletions that split index pages
+
+Another independent tester (a model) found that a database at its limit refused scattered deletions from a table with a text index. With the check of the used pages, one above a lowered limit did too, which was a regression. Removing a key of varying length can split an interior page.
+
+A commit without new rows now has no limit for its tables and indexes. Three times the limit would not do, since an operator can lower it further. A large transaction's deletions may reuse any free page, and extend the file as the feed's entries do. `database_at_its_size_limit_deletes_scattered_rows` shows it.

@@ -65,6 +65,11 @@ impl CommitPages {
         }
     }
 
+    /// For a commit without new rows. Removing a key from an index can split a page.
+    pub fn remove_size_limit(&mut self) {
+        (self.max_file_bytes, self.initial_used_bytes) = (u64::MAX, None);
+    }
+
     /// Lets the remaining writes exceed the size limit, because they record a deletion in the feed.
     pub fn raise_size_limit(&mut self) -> SqlResult<()> {
         self.max_file_bytes = compute_raised_size_limit(self.max_database_bytes);

@@ -163,7 +163,7 @@ impl DraftPages {
         (Rc::strong_count(&self.page_counter) - 1) * PAGE_SIZE + self.stager.get_memory_bytes()
     }
 
-    /// While `is_raised`, new pages may exceed the size limit, because they record a deletion in the feed.
+    /// While `is_raised`, new pages may exceed the size limit, because a deletion needs them.
     pub fn set_size_limit_raised(&mut self, is_raised: bool) {
         self.reservation.is_size_limit_raised = is_raised;
     }

@@ -115,7 +115,7 @@ impl Reservation {
         };
         if !self.trunks.is_empty()
             && (new_pages.last().map(get_offset) >= Some(max_bytes)
-                || used_bytes > max_bytes + MAX_EXEMPT_BYTES)
+                || (!self.is_size_limit_raised && used_bytes > max_bytes + MAX_EXEMPT_BYTES))
         {
             return Err(create_size_limit_error(self.max_database_bytes));
         }

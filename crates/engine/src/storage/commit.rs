@@ -290,7 +290,12 @@ impl Committer for StorageCommitter<'_> {
             self.stop_other_commits()?;
         }
         let memory = MemoryCharge::new(&database.memory);
+        let mut row_changes = changes.iter().flat_map(|changes| &changes.rows);
+        let has_only_deletions = row_count > 0 && row_changes.all(|row| row.new_row.is_none());
         let write_rows = |writer: &mut TreeWriter<CommitPages>| {
+            if has_only_deletions {
+                writer.get_pages_mut().remove_size_limit();
+            }
             let (draft_bytes, mut written_count) = (writer.get_pages().get_memory_bytes(), 0_usize);
             let mut row_bytes = 0;
             for TableChanges { table, rows } in changes {

@@ -106,8 +106,10 @@ impl RowWriter for StoredDraft {
         change: &RowChange,
         context: &dyn Context,
     ) -> SqlResult<()> {
-        self.writer.write_row(table, change, context)?;
-        self.limit_memory()
+        self.writer.get_pages_mut().set_size_limit_raised(change.new_row.is_none());
+        let result = self.writer.write_row(table, change, context);
+        self.writer.get_pages_mut().set_size_limit_raised(false);
+        result.and_then(|()| self.limit_memory())
     }
 }
 

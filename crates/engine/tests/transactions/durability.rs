@@ -68,6 +68,36 @@ fn only_large_commits_wait_for_page_replicas() {
     });
 }
 
+/// Removing keys of varying length splits some interior pages of the index.
+#[test]
+fn database_at_its_size_limit_deletes_scattered_rows() {
+    let options = celldb_engine::EngineOptions {
+        max_database_bytes: 6 << 20,
+        time_slice: std::time::Duration::MAX,
+        ..Default::default()
+    };
+    crate::harness::run_test_with_options(options, |fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE events (id int PRIMARY KEY, key text); CREATE TABLE filler (body text);
+            INSERT INTO events SELECT id, repeat(md5(id::text), 1 + id % 11) FROM generate_series(1, 10000) id;
+            CREATE INDEX ON events (key)",
+        );
+        let fill = |row_count| {
+            let rows = format!("SELECT repeat('x', 900) FROM generate_series(1, {row_count})");
+            fixture.run(&format!("INSERT INTO filler {rows}")) == "53100"
+        };
+        for row_count in [100, 10, 1] {
+            assert!((0..100).any(|_| fill(row_count)), "row_count={row_count}");
+        }
+        for remainder in 0..3 {
+            let deletion = format!("DELETE FROM events WHERE id % 20 = {remainder} RETURNING 1");
+            let query = format!("WITH deleted AS ({deletion}) SELECT count(*) FROM deleted");
+            assert_eq!(fixture.run(&query), "500");
+        }
+        assert!(fill(1000));
+    });
+}
+
 #[test]
 fn full_disk_lets_a_slot_advance_and_be_dropped() {
     run_test(|fixture| {
