@@ -14,6 +14,13 @@
 | No wait at all | Each open interactive payment that has fired a trigger would get 40001 |
 | For `ADD VALUE`, lock the tables that use the enum | Several exclusive table locks deadlock with payments that use those tables in another order |
 
+**Regressions.** Two independent testers (models) found these in the first version.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A writer whose policy read a replaced view committed in a cycle with the migration | The binder's list of used objects omits those of stored definitions. A transaction that had only read so far had always had this gap | The binder records each view that it expands | `a_transaction_conflicts_with_a_change_of_the_code_in_its_policies` |
+| A writer of a table with an enum column got 40001 | Validation took any change of code for a renamed label | Changes of types have their own version | `change_of_code_fails_no_writer_of_a_table_with_an_enum` |
+
 **Cost.** A serializable writer that has used a function and stays open over 0.5 s gets 40001, where the DDL used to wait for it. A statement that is still running then restarts, or gets 40001 if it cannot.
 
 **Open.** `ALTER TYPE`, `ALTER DOMAIN` and changes of publications still exclude all writers, because an open writer could not decode a new label, or would not have checked or captured its rows.

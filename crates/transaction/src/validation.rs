@@ -89,7 +89,7 @@ impl TableReads {
             return Ok(true);
         }
         // Filters and row images have the labels of an enum, and such a commit may have renamed one.
-        if history.borrow().global_definition_version > validated && self.has_enum_column() {
+        if history.borrow().type_definition_version > validated && self.has_enum_column() {
             return Ok(false);
         }
         self.convert_probed_rows(context)?;

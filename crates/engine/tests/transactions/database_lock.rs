@@ -286,3 +286,18 @@ fn known_issue_new_enum_label_stops_all_writers() {
         assert_eq!(fixture.run("INSERT INTO migrations VALUES (1)"), "55P03");
     });
 }
+
+#[test]
+fn change_of_code_fails_no_writer_of_a_table_with_an_enum() {
+    run_test(|fixture| {
+        fixture.connect().run_all(&format!(
+            "{CREATE_CODE}; CREATE TABLE items (id int PRIMARY KEY, shade color, size int);
+             INSERT INTO items VALUES (1, 'red', 1), (2, 'red', 1)"
+        ));
+        let [writer] = fixture.begin("BEGIN; UPDATE items SET size = size * 2 WHERE id = 1");
+        fixture
+            .connect()
+            .run_all(&format!("{REPLACE_LIMIT}; UPDATE items SET size = 3 WHERE id = 2"));
+        assert_eq!(writer.run("COMMIT"), "COMMIT");
+    });
+}

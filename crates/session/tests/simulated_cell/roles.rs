@@ -263,3 +263,41 @@ fn commit_actions_need_no_privilege_and_obey_no_policy() {
         });
     }
 }
+
+#[test]
+fn a_transaction_conflicts_with_a_change_of_the_code_in_its_policies() {
+    const VIEW: &str = "CREATE OR REPLACE VIEW allowed AS SELECT 2 AS id";
+    const FUNCTION: &str =
+        "CREATE OR REPLACE FUNCTION get_id() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    const INSERT: &str = "INSERT INTO payments VALUES (1)";
+    for (policy, statement, migration) in [
+        ("USING (id IN (TABLE allowed))", "SELECT FROM payments", VIEW),
+        ("USING (id IN (TABLE allowed))", "DELETE FROM payments", VIEW),
+        ("USING (id IN (TABLE allowed))", "SELECT FROM payments FOR UPDATE", VIEW),
+        ("WITH CHECK (id IN (TABLE allowed))", INSERT, VIEW),
+        ("WITH CHECK (id IN (TABLE members))", INSERT, VIEW),
+        ("WITH CHECK (id = get_id())", INSERT, FUNCTION),
+        ("WITH CHECK (id IN (TABLE computed))", INSERT, FUNCTION),
+    ] {
+        run_scenario(async |cell| {
+            let [mut migrator, mut client] =
+                [Client::connect(&cell, 0).await, Client::connect(&cell, 0).await];
+            let setup = format!(
+                "CREATE ROLE clerk; CREATE TABLE log (id int); CREATE VIEW allowed AS SELECT 1 AS id;
+                CREATE FUNCTION get_id() RETURNS int LANGUAGE sql AS 'SELECT 1';
+                CREATE VIEW computed AS SELECT get_id();
+                CREATE TABLE payments AS SELECT 1 AS id; CREATE TABLE members AS SELECT 1 AS id;
+                ALTER TABLE payments ENABLE ROW LEVEL SECURITY;
+                ALTER TABLE members ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY listed ON members USING (id IN (TABLE allowed));
+                CREATE POLICY tested ON payments {policy};
+                GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk"
+            );
+            run_statements(&mut migrator, &setup).await;
+            run_statements(&mut client, &format!("SET ROLE clerk; BEGIN; {statement}")).await;
+            run_statements(&mut migrator, &format!("BEGIN; TABLE log; {migration}; COMMIT")).await;
+            let answer = client.query("INSERT INTO log VALUES (1); COMMIT").await;
+            assert!(answer.contains("ERROR 40001"), "{policy}, {statement}: {answer}");
+        });
+    }
+}

@@ -210,6 +210,7 @@ impl Binder<'_> {
     }
 
     fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {
+        self.findings.reads_view = true;
         let mut query = self.bind_view_access(view, |binder| {
             binder.bind_definition(&view.query.bindings, |binder| {
                 binder.bind_typed_query(&view.query.query)

@@ -150,6 +150,8 @@ pub struct Findings {
     /// The procedure of `CALL`, which is bound as the query of its input arguments.
     pub procedure_id: Option<Oid>,
     pub calls_user_function: bool,
+    /// The statement reads a view, also through a policy, which `usage` omits.
+    pub reads_view: bool,
     /// The statement calls a volatile function of the user, which may write or lock rows.
     pub calls_writing_function: bool,
     /// Parameters cannot replace the literals, because expressions must be recognized as equal: for

@@ -348,7 +348,7 @@ impl Plan {
         self.is_block() || matches!(&self.kind, PlanKind::Data(data) if data.may_run_functions)
     }
 
-    /// Returns whether the statement itself reads a view.
+    /// Returns whether the statement or one of its policies reads a view.
     pub fn reads_view(&self) -> bool {
         matches!(&self.kind, PlanKind::Data(data) if data.reads_view)
     }

@@ -121,8 +121,9 @@ impl DataStatement {
             variant_charge: VariantCharge::new(schema_bytes, binder.get_node_count()),
             table_locks: table_locks.collect(),
             may_run_functions: findings.calls_user_function || has_trigger,
-            reads_view: (findings.usage.object_ids.iter())
-                .any(|&id| matches!(catalog.get_object(id), Some(Object::View(_)))),
+            reads_view: findings.reads_view
+                || (findings.usage.object_ids.iter())
+                    .any(|&id| matches!(catalog.get_object(id), Some(Object::View(_)))),
             role: StatementRole::Whole,
             denial: findings.denial.clone(),
             hides_rows: findings.hides_rows,

@@ -220,6 +220,9 @@ impl Transaction {
         if self.definition.has_changed_global_object.get() {
             history.global_definition_version = version;
         }
+        if self.definition.excludes_writers.get() {
+            history.type_definition_version = version;
+        }
         for table_id in self.locks.list_definition_locks() {
             history.add_definition(table_id, version);
         }
