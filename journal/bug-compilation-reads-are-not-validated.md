@@ -27,6 +27,10 @@ A transaction also keeps each search path that it has used, with the schemas tha
 | One id for a name, whatever its schema | With a schema for each customer, every new one would fail all open writers |
 | Searching the bodies of used functions for names | Any new column of a table that a body reads would conflict |
 
-**Cost.** A serializable writer inserts one id for each distinct table or function name into a sorted inline list, and compares its search path once for each statement. A plan has its own copy of the catalog's header. `(value).field` now conflicts with any new column of that row type. After 64 KiB of distinct paths, any DDL conflicts.
+**Cost.** A serializable writer inserts one id for each distinct table or function name into a sorted inline list, and compares its search path once for each statement. A plan has its own copy of the catalog's header. `(value).field` now conflicts with any new column of that row type. After 1 MiB of distinct paths, any DDL conflicts.
 
 **Test.** `a_writer_conflicts_with_ddl_that_changes_what_its_compilation_has_read`.
+
+**Queries at run time.** The same tester showed that `to_regclass('t')` and `current_schema()` missed a new schema of the path. A recorded query keeps only the schemas that existed, and `current_schema` recorded nothing. It now does, and a transaction with such a query conflicts if one of its paths has other usable schemas. The same test covers it.
+
+The first version of this validation [was quadratic](bug-validation-is-quadratic-in-schemas.md).

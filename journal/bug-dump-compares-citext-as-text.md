@@ -13,3 +13,5 @@
 **Rejected.** `lower()` everywhere would keep the copy from using its indexes.
 
 **Test.** The case `citext` of `tests/migration/check_role_answers.py`, and `prints_joins_and_subqueries_of_citext_for_an_empty_search_path`.
+
+**Implicit names.** An independent tester (a model) found that `email::text` over a `FULL JOIN` became a column named `coalesce`, and that `(email)` did not load. The alias was appended to the reference, and only to a bare one. It now follows the last token of any output that inherits its name from such a reference.

@@ -22,3 +22,8 @@ The binder marks the first two where it makes the new choice, and every stored d
 **Limit.** A body that is a string is bound at each call, by the release that runs it. An undo also brings back the wrong answers that 84ff84c6 gives to any query, in views too.
 
 **Tests.** `stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_is_finished`, and `undo_changes_new_view.py` with a build of 84ff84c6.
+
+**Two flaws of the gate,** which a second independent tester (a model) found. The first test covers both.
+
+- `db export` failed during an upgrade for a view that 84ff84c6 had stored. Its check binds each printed definition as a new one, so it reached the gate. That check stores nothing, and now skips the gate.
+- The gate visited only expressions, so it missed records in `GROUP BY`, `DISTINCT`, `ORDER BY`, `PARTITION BY`, set operations and `IN (query)`. After an undo such a view failed. All keys now pass `check_key`, and the others `record_set_member`. Refusing every key with an enum field was rejected: 84ff84c6 answers `count(DISTINCT (id, status))` correctly.

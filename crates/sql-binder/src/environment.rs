@@ -17,6 +17,8 @@ use crate::system_catalog::CatalogQuery;
 pub trait Environment: Context {
     fn get_catalog(&self) -> &Catalog;
     fn get_host(&self) -> &dyn SessionHost;
+    /// Returns whether a definition is bound only to check its printed text, and is not stored.
+    fn is_reload_check(&self) -> bool;
     /// Precedes a query of the catalog, so that later DDL which changes its result is a conflict.
     fn record_catalog_query(&self, create_query: &dyn Fn() -> CatalogQuery);
 

@@ -3,23 +3,39 @@
 //! The catalog's own methods record them, so no caller can omit one. A serializable transaction
 //! keeps the ids, and conflicts with DDL that changes what they stand for.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
 use std::sync::{Arc, Mutex};
 
 use celldb_sql_parser::ast::QualifiedName;
 use rustc_hash::FxBuildHasher;
 
-use super::{Catalog, Object, Oid};
+use super::{Catalog, Object, Oid, SearchPath};
 use crate::storage::{FIRST_PASSWORD_ROW_ID, OBJECT_ID_LIMIT};
 
 pub(crate) type ReadLog = Arc<Mutex<BTreeSet<Oid>>>;
 
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Namespace {
     Relation,
     Type,
     Function,
+}
+
+type Name<'a> = (Namespace, &'a str);
+
+/// Returns each name by which a look-up can find a part of `object`, with the id of that part.
+fn list_names(object: &Object) -> impl Iterator<Item = (Oid, Name<'_>)> {
+    let relations = object.get_relations();
+    relations
+        .map(|relation| (relation.get_id(), (Namespace::Relation, relation.get_name())))
+        .chain(object.get_type_name().map(|name| (object.get_id(), (Namespace::Type, name))))
+        .chain(
+            object
+                .as_function()
+                .map(|function| (function.id, (Namespace::Function, &*function.name))),
+        )
 }
 
 /// Returns an id that stands for a look-up of the column `name` in the relation `relation_id`, and
@@ -64,22 +80,74 @@ impl Catalog {
         }
     }
 
-    /// Returns whether `read_ids` has a look-up of a name of `object` that finds something in this
-    /// catalog which it does not find in `old`.
-    pub fn has_rebound_name(&self, old: &Self, object: &Object, read_ids: &BTreeSet<Oid>) -> bool {
-        let is_rebound = |namespace, name: &QualifiedName| {
-            read_ids.contains(&get_lookup_id(namespace, name)) && {
-                let old_ids = old.list_matches(namespace, name);
-                self.list_matches(namespace, name).iter().any(|id| !old_ids.contains(id))
+    /// Returns whether `read_ids` has a look-up, qualified or through one of `paths`, that finds
+    /// something in this catalog which it does not find in `old`. `changed_objects` must include those
+    /// with a new name or schema.
+    ///
+    /// A look-up visits its namesakes in all schemas, so it is repeated only if a schema that it
+    /// searches may supply a new match.
+    pub fn has_rebound_name<'a>(
+        &'a self,
+        old: &Self,
+        changed_objects: impl Iterator<Item = &'a Object>,
+        paths: &[SearchPath],
+        read_ids: &BTreeSet<Oid>,
+    ) -> bool {
+        let is_read =
+            |namespace, name: &QualifiedName| read_ids.contains(&get_lookup_id(namespace, name));
+        let group_by_schema = |names: &mut dyn Iterator<Item = (Oid, Name<'a>)>| {
+            let mut groups = BTreeMap::<&str, BTreeSet<Name>>::new();
+            for (id, name) in names.filter(|(_, name)| is_read(name.0, &QualifiedName::new(name.1)))
+            {
+                groups.entry(self.get_schema_name(id)).or_default().insert(name);
             }
+            groups
         };
-        (object.get_relations().map(|relation| (Namespace::Relation, relation.get_name())))
-            .chain(object.get_type_name().map(|name| (Namespace::Type, name)))
-            .chain(object.as_function().map(|function| (Namespace::Function, &*function.name)))
-            .any(|(namespace, name)| {
-                is_rebound(namespace, &QualifiedName::new(name))
-                    || is_rebound(namespace, &self.qualify_name(object.get_id(), name))
+        let mut new_names = Vec::new();
+        for object in changed_objects {
+            let id = object.get_id();
+            let old_object =
+                old.get_object(id).filter(|_| old.get_schema_name(id) == self.get_schema_name(id));
+            let old_names = BTreeSet::from_iter(old_object.into_iter().flat_map(list_names));
+            let names = list_names(object).filter(|name| !old_names.contains(name));
+            new_names.extend(names.map(|(_, name)| (id, name)));
+        }
+        if new_names.iter().any(|&(id, (namespace, name))| {
+            let name = self.qualify_name(id, name);
+            is_read(namespace, &name) && self.has_new_match(old, namespace, &name)
+        }) {
+            return true;
+        }
+
+        let new_names = group_by_schema(&mut new_names.into_iter());
+        let all_names = LazyCell::new(|| {
+            group_by_schema(
+                &mut self
+                    .get_objects()
+                    .flat_map(|object| list_names(object).map(|(_, name)| (object.get_id(), name))),
+            )
+        });
+        let catalogs = [old, self].map(|catalog| Arc::new(catalog.clone()));
+        paths.iter().any(|path| {
+            // A path omits the schemas that do not exist, or that its role may not use.
+            let [old, new] =
+                catalogs.each_ref().map(|catalog| Arc::clone(catalog).with_search_path(path));
+            let [old_path, new_path] = [&old, &new].map(|catalog| catalog.get_search_path());
+            let keeps_order =
+                new_path.iter().filter(|schema| old_path.contains(schema)).eq(old_path.iter());
+            new_path.iter().any(|schema| {
+                let groups =
+                    if keeps_order && old_path.contains(schema) { &new_names } else { &*all_names };
+                groups.get(schema.as_str()).into_iter().flatten().any(|&(namespace, name)| {
+                    new.has_new_match(&old, namespace, &QualifiedName::new(name))
+                })
             })
+        })
+    }
+
+    fn has_new_match(&self, old: &Self, namespace: Namespace, name: &QualifiedName) -> bool {
+        let old_ids = old.list_matches(namespace, name);
+        self.list_matches(namespace, name).iter().any(|id| !old_ids.contains(id))
     }
 
     fn list_matches(&self, namespace: Namespace, name: &QualifiedName) -> Vec<Oid> {

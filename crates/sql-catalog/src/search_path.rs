@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use celldb_sql_types::quote_identifier;
+
 use crate::{
     Catalog, PUBLIC_SCHEMA, SessionRoles, TEMPORARY_SCHEMA, USER_SCHEMA_SETTING,
     format_temporary_schema, parse_temporary_schema,
@@ -72,6 +74,26 @@ impl Catalog {
         self.select_schemas(
             names.schemas.iter().map(|name| if name == USER_ALIAS { user } else { name }),
         )
+    }
+
+    /// Returns the value `setting` of `search_path` with the schema of [`USER_SCHEMA_SETTING`] written
+    /// out, for a dump that lacks that setting. Returns `None` if the dump does not need it.
+    pub fn expand_user_schema(&self, setting: &str, owner_name: &str) -> Option<String> {
+        let schema = self.get_settings().values.get(USER_SCHEMA_SETTING)?;
+        let mut names = split_schemas(setting);
+        let index = names.iter().position(|name| name == USER_ALIAS)?;
+        if self.has_schema(owner_name) {
+            names
+                .iter_mut()
+                .filter(|name| *name == USER_ALIAS)
+                .for_each(|name| name.clone_from(schema));
+        } else if self.has_schema(schema) {
+            // The alias stays, so that other roles still find their own schemas.
+            names.insert(index + 1, schema.clone());
+        } else {
+            return None;
+        }
+        Some(Vec::from_iter(names.iter().map(|name| quote_identifier(name))).join(", "))
     }
 }
 

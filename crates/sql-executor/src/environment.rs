@@ -30,6 +30,8 @@ pub(crate) struct Environment<'a> {
     pub catalog_version: CatalogVersion,
     /// The innermost enclosing statement that may run functions.
     pub running_statement: Option<&'a RunningStatement<'a>>,
+    /// Definitions are bound only to check their printed text, and are not stored.
+    pub is_reload_check: bool,
 }
 
 impl<'a> Environment<'a> {
@@ -44,6 +46,7 @@ impl<'a> Environment<'a> {
             command: None,
             catalog_version,
             running_statement: None,
+            is_reload_check: false,
         }
     }
 
@@ -69,6 +72,10 @@ impl celldb_sql_binder::Environment for Environment<'_> {
 
     fn get_host(&self) -> &dyn SessionHost {
         self.host
+    }
+
+    fn is_reload_check(&self) -> bool {
+        self.is_reload_check
     }
 
     fn record_catalog_query(&self, create_query: &dyn Fn() -> CatalogQuery) {

@@ -43,7 +43,10 @@ pub(crate) fn has_equal_definitions(
             && comparison.used_ids.iter().all(|&id| !has_moved(catalogs, id))
             && comparison.used_ids.iter().all(|&id| has_equal_names(catalogs, id, &[]))
             && lookups.get_search_paths().is_some_and(|paths| {
-                !paths.iter().any(|path| comparison.has_rebound_name(&changes, path))
+                // A recorded query has only the schemas that its path had in the old catalog.
+                let has_queries = used.catalog_reads.as_ref().is_none_or(|reads| !reads.is_empty());
+                !comparison.has_rebound_name(&changes, paths)
+                    && (!has_queries || paths.iter().all(|path| has_equal_schemas(catalogs, path)))
             })
             && has_equal_partitions(catalogs, used)
             && used.catalog_reads.as_ref().is_some_and(|reads| reads.iter().all(has_equal_results)))
@@ -203,20 +206,13 @@ impl Comparison<'_> {
                 && is_unread())
     }
 
-    /// Returns whether a look-up through `path` finds another relation or type, or a further overload.
-    fn has_rebound_name(&self, changes: &[[Option<&Object>; 2]], path: &SearchPath) -> bool {
-        let [old, new] =
-            self.catalogs.map(|catalog| Arc::new(catalog.clone()).with_search_path(path));
-        let is_rebound = |object| new.has_rebound_name(&old, object, &self.used_ids);
-        // A path omits the schemas that do not exist, or that its role may not use.
-        if old.get_search_path() != new.get_search_path() {
-            return new.get_objects().any(is_rebound);
-        }
-        changes.iter().any(|versions| {
-            let mut moved_objects =
-                list_moved_ids(versions).into_iter().filter_map(|id| new.get_object(id));
-            versions[1].is_some_and(is_rebound) || moved_objects.any(is_rebound)
-        })
+    /// Returns whether a look-up through `paths` finds another relation or type, or a further overload.
+    fn has_rebound_name(&self, changes: &[[Option<&Object>; 2]], paths: &[SearchPath]) -> bool {
+        let [old, new] = self.catalogs;
+        let moved_objects =
+            changes.iter().flat_map(list_moved_ids).filter_map(|id| new.get_object(id));
+        let changed_objects = changes.iter().filter_map(|versions| versions[1]);
+        new.has_rebound_name(old, changed_objects.chain(moved_objects), paths, &self.used_ids)
     }
 
     fn is_protected_and_used(&self, table_id: Oid) -> bool {
@@ -237,6 +233,11 @@ impl Comparison<'_> {
         };
         is_used && (old.options != new.options || old.owner_id != new.owner_id)
     }
+}
+
+fn has_equal_schemas(catalogs: [&Catalog; 2], path: &SearchPath) -> bool {
+    let [old, new] = catalogs.map(|catalog| Arc::new(catalog.clone()).with_search_path(path));
+    old.get_search_path() == new.get_search_path()
 }
 
 /// Returns the members whose schema has another name, if `versions` are those of a schema.

@@ -4,7 +4,7 @@ use celldb_sql_catalog::{Oid, SearchPath};
 use smallvec::SmallVec;
 
 /// With larger search paths in total, any change of a permanent object is a conflict.
-const MAX_SEARCH_PATH_BYTES: usize = 64 << 10;
+const MAX_SEARCH_PATH_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Default)]
 pub(crate) struct Lookups {

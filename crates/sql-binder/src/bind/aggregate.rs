@@ -9,7 +9,6 @@ use celldb_sql_types::{
     sql_error,
 };
 
-use super::coercion::check_comparable;
 use super::expression::check_no_set_call;
 use super::grouping::is_grouping_call;
 use super::limits::check_list_length;
@@ -102,6 +101,7 @@ impl Binder<'_> {
                     key.expr = self.copy_expr(argument)?;
                 }
             }
+            arguments.iter().try_for_each(|argument| self.check_key(argument))?;
             check_distinct_arguments(&arguments, &sort_keys)?;
         }
         for (key, argument) in call.within_group.iter().zip(arguments.last()) {
@@ -186,7 +186,7 @@ impl Binder<'_> {
     /// Binds an expression whose values are sorted or grouped.
     fn bind_key(&mut self, expr: &ast::Expr) -> SqlResult<Expr> {
         let key = self.bind_expr(expr)?;
-        check_comparable(key.data_type).locate(expr.position)?;
+        self.check_key(&key).locate(expr.position)?;
         self.resolve_unknown(key)
     }
 
@@ -328,7 +328,6 @@ fn check_window_order(call: &ast::FunctionCall) -> SqlResult<()> {
 }
 
 fn check_distinct_arguments(arguments: &[Expr], sort_keys: &[SortKey]) -> SqlResult<()> {
-    arguments.iter().try_for_each(|argument| check_comparable(argument.data_type))?;
     let is_argument = |key: &SortKey| {
         arguments.iter().any(|argument| argument.skip_relabeling() == key.expr.skip_relabeling())
     };

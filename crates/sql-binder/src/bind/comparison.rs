@@ -8,6 +8,7 @@ use celldb_sql_types::{
 
 use super::call::{create_array, create_internal_call, get_types};
 use super::expression::get_array_type;
+use super::object_name::has_records;
 use super::{Binder, Clause, row_identifier};
 use crate::routine::{Callee, Routine, internal};
 use crate::tree::{Comparison, Expr, ExprKind, Field, Query, QueryBody, Select, SourceId};
@@ -532,6 +533,10 @@ impl Binder<'_> {
         }
         let mut operands = self.coerce_all(operands, &left_types)?;
         for (index, operand) in operands.iter_mut().enumerate() {
+            if has_records(operand.data_type) {
+                let values = query.list_outputs(index).into_iter().chain([&*operand]);
+                values.for_each(|value| self.record_set_member(value));
+            }
             if let QueryBody::Select(select) = &mut query.body {
                 self.prepare_comparison([operand, &mut select.outputs[index]])?;
             } else {

@@ -15,6 +15,18 @@ pub(super) fn get_column_name(expr: &Expr) -> &str {
     name
 }
 
+/// Returns the innermost operand from which `expr` can inherit its name, or else `expr`.
+pub(super) fn find_name_source(expr: &Expr) -> &Expr {
+    match &expr.kind {
+        ExprKind::Subscript { operand, .. }
+        | ExprKind::Slice { operand, .. }
+        | ExprKind::Collate(operand, _)
+        | ExprKind::Cast { operand, .. }
+        | ExprKind::Case { otherwise: Some(operand), .. } => find_name_source(operand),
+        _ => expr,
+    }
+}
+
 fn derive_name(expr: &Expr) -> Name<'_> {
     let inherit = |operand, fallback| match derive_name(operand) {
         Name::Weak(_) => Name::Weak(fallback),

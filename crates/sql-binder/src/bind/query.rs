@@ -152,6 +152,7 @@ impl Binder<'_> {
             let outputs = [left.list_outputs(index), right.list_outputs(index)].concat();
             self.check_row_types(&outputs, keyword)?;
             if is_compared {
+                outputs.iter().for_each(|output| self.record_set_member(output));
                 outputs
                     .windows(2)
                     .try_for_each(|pair| self.check_similar_fields(pair[0], pair[1]))?;

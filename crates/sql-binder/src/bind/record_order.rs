@@ -4,9 +4,10 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use celldb_sql_catalog::{Column, TypeDescriptor};
-use celldb_sql_types::{SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Value, sql_error};
 
 use super::Binder;
+use super::coercion::check_comparable;
 use super::object_name::has_records;
 use crate::routine::{Builtin, Callee, internal};
 use crate::tree::{BoundIndex, Expr, ExprKind};
@@ -98,6 +99,39 @@ impl Binder<'_> {
         node.get_operands().iter().any(has_own_field)
             && (self.keep_index_comparisons(node.clone()).get_operands().into_iter())
                 .any(|operand| find_arguments(operand, &internal::REPLACE_FIELD_TYPES).is_some())
+    }
+
+    /// Checks that rows can be sorted or grouped by `key`. Commit 84ff84c6 uses the types only of the
+    /// first level of its fields, and refuses a `char` field without a length.
+    pub(super) fn check_key(&mut self, key: &Expr) -> SqlResult<()> {
+        self.record_compared_fields(key, |binder, field| {
+            let element_type = field.data_type.get_element_type().unwrap_or(field.data_type);
+            !binder.catalog.has_stored_order(field)
+                || (element_type == Type::Bpchar && field.type_modifier == NO_TYPMOD)
+        });
+        check_comparable(key.data_type)
+    }
+
+    /// Precedes the use of `value` in a set operation or with `IN (query)`, for which commit 84ff84c6
+    /// compares the bytes of all fields.
+    pub(super) fn record_set_member(&mut self, value: &Expr) {
+        self.record_compared_fields(value, |binder, field| {
+            !binder.catalog.has_stored_equality(field)
+                || field
+                    .data_type
+                    .get_element_type()
+                    .unwrap_or(field.data_type)
+                    .has_comparison_key()
+        });
+    }
+
+    fn record_compared_fields(&mut self, value: &Expr, is_new: fn(&Self, TypeDescriptor) -> bool) {
+        if has_records(value.data_type)
+            && self.get_recording().is_some()
+            && self.list_fields(value).into_iter().any(|field| is_new(self, field))
+        {
+            self.record_new_comparison();
+        }
     }
 
     fn replace_field_types(&self, value: &mut Expr, kept_types: &[Type]) {

@@ -137,7 +137,9 @@ impl Recording {
         }
         let (host, mut bindings) =
             (environment.get_host(), self.evaluate_time_literals(environment)?);
-        self.new_feature.map_or(Ok(()), |feature| host.check_upgrade_finished(feature))?;
+        if let Some(feature) = self.new_feature.filter(|_| !environment.is_reload_check()) {
+            host.check_upgrade_finished(feature)?;
+        }
         if !host.is_upgrade_finished() {
             bindings.dependencies.extend(&self.expanded_fields);
         }
@@ -193,9 +195,13 @@ impl Binder<'_> {
 
     /// Follows the binding of `node`. Commit 84ff84c6 ignores the types of some fields that it compares.
     pub(crate) fn record_comparison(&mut self, node: &Expr) {
-        if self.has_typed_comparison(node)
-            && let Some(recording) = self.get_recording()
-        {
+        if self.has_typed_comparison(node) {
+            self.record_new_comparison();
+        }
+    }
+
+    pub(super) fn record_new_comparison(&mut self) {
+        if let Some(recording) = self.get_recording() {
             recording.new_feature = Some("this comparison of records");
         }
     }

@@ -147,9 +147,6 @@ impl Binder<'_> {
                 let column = self
                     .bind_column(table.as_ref(), name, syntax.position)
                     .locate(syntax.position)?;
-                if let (Some(uses), None) = (&mut self.findings.usage.citext_uses, alias) {
-                    uses.joins.record_output(syntax.position, name);
-                }
                 (column.expr, column.origin)
             }
             _ => (self.bind_expr(syntax)?, None),
@@ -164,6 +161,9 @@ impl Binder<'_> {
         let name = name.to_owned();
         if alias.is_none() {
             self.record_implicit_name(&name, reference_count, end);
+            if let Some(uses) = &mut self.findings.usage.citext_uses {
+                uses.joins.record_output(syntax, end);
+            }
         }
         let expr = if self.is_result_level() { self.name_fields(expr)? } else { expr };
         Ok(NamedColumn { name, expr, origin })

@@ -4,7 +4,6 @@ use celldb_sql_catalog::ResultColumn;
 use celldb_sql_parser::ast::{self, Distinct, ExprKind as Syntax, Literal};
 use celldb_sql_types::{SqlResult, sql_error};
 
-use super::coercion::check_comparable;
 use super::limits::check_list_length;
 use super::scope::find_column;
 use super::{Binder, Clause, Locate};
@@ -81,7 +80,7 @@ impl Binder<'_> {
                     find_or_add_expr(outputs, self.resolve_unknown(key)?)
                 }
             };
-        check_comparable(outputs[index].data_type).locate(syntax.position)?;
+        self.check_key(&outputs[index]).locate(syntax.position)?;
         Ok(index)
     }
 
@@ -135,7 +134,7 @@ impl Binder<'_> {
             Distinct::All => Ok(None),
             Distinct::Rows => {
                 for output in &mut select.outputs {
-                    check_comparable(output.data_type)?;
+                    self.check_key(output)?;
                     *output = self.resolve_unknown(output.take())?;
                 }
                 if select.outputs.len() > columns.len() {

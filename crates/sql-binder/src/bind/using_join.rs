@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use celldb_sql_catalog::Catalog;
-use celldb_sql_parser::ast::{Join, JoinCondition, JoinKind, Position, QualifiedName};
+use celldb_sql_parser::ast::{
+    Expr, ExprKind, Join, JoinCondition, JoinKind, Position, QualifiedName,
+};
 use celldb_sql_types::quote_identifier;
 
 use super::Binder;
+use super::naming::find_name_source;
 use super::scope::{NamedColumn, Range};
 use crate::tree::SourceId;
 
@@ -20,6 +23,8 @@ pub struct UsingJoins {
     pub conditions: BTreeMap<u32, BTreeMap<String, String>>,
     /// The text for each reference to a merged column, by its position.
     pub references: BTreeMap<u32, String>,
+    /// The quoted name of each output that a reference names, by the position of its last token.
+    pub aliases: BTreeMap<u32, String>,
     merged_columns: Vec<(NamedColumn, ColumnText)>,
 }
 
@@ -84,10 +89,13 @@ impl UsingJoins {
         })
     }
 
-    /// Keeps the name of an output that is only the reference at `position`.
-    pub(super) fn record_output(&mut self, position: Position, name: &str) {
-        if let Some(text) = self.references.get_mut(&position.0) {
-            *text += &format!(" AS {}", quote_identifier(name));
+    /// Keeps the implicit name of `output`, whose last token is at `end`, if a reference supplies it.
+    pub(super) fn record_output(&mut self, output: &Expr, end: Position) {
+        let source = find_name_source(output);
+        if let ExprKind::Column { name, .. } = &source.kind
+            && self.references.contains_key(&source.position.0)
+        {
+            self.aliases.insert(end.0, quote_identifier(name).to_string());
         }
     }
 

@@ -175,6 +175,9 @@ fn replace_using_clauses(editor: &mut TokenEditor, joins: &UsingJoins) -> SqlRes
         let index = editor.find_token(position)?;
         editor.replace_tokens(index..=index, text.clone());
     }
+    for (&position, alias) in &joins.aliases {
+        editor.insert_alias(editor.find_token(position)?, format!(" AS {alias}"));
+    }
     Ok(())
 }
 

@@ -12,6 +12,7 @@ use super::access::check_sequence_change;
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::environment::Environment;
 use crate::settings;
+use crate::system_catalog::CatalogQuery;
 use crate::{AdvisoryKey, AdvisoryRequest};
 
 /// A [`Builtin`] that statements call by name.
@@ -189,6 +190,7 @@ fn set_sequence(
 
 /// Returns the schemas in `search_path` that exist, without the temporary one.
 fn list_searched_schemas(environment: &dyn Environment) -> Vec<&str> {
+    environment.record_catalog_query(&|| CatalogQuery::SearchPath);
     let (catalog, mut schemas) = (environment.get_catalog(), Vec::new());
     for name in catalog.get_search_path().iter().map(String::as_str) {
         if !schemas.contains(&name) && Some(name) != catalog.find_temporary_schema() {

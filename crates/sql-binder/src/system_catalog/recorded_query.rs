@@ -16,6 +16,8 @@ pub enum CatalogQuery {
     /// The inverse cast.
     ObjectName(Oid, Type),
     EnumLabels(Oid),
+    /// The schemas that are searched.
+    SearchPath,
 }
 
 /// A query with the catalog whose search path and role it has used.
@@ -53,6 +55,9 @@ impl CatalogQuery {
             }
             Self::ObjectName(oid, data_type) => {
                 Value::Text(format_object_name(*oid, *data_type, catalog))
+            }
+            Self::SearchPath => {
+                Value::Array(catalog.get_search_path().iter().cloned().map(Value::Text).collect())
             }
             Self::EnumLabels(id) => {
                 let labels =

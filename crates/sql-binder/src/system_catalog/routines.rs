@@ -1,14 +1,15 @@
 //! `pg_proc`, which lists only the user's functions, and the relations of triggers and extensions.
 
 use celldb_sql_catalog::{
-    Aggregate, AggregateStep, Catalog, Composite, Function, FunctionResult, Oid, Parameter,
-    Trigger, ValueType, get_row_type_oid,
+    Aggregate, AggregateStep, Catalog, Composite, Function, FunctionResult, OWNER_ROLE_ID, Oid,
+    Parameter, Trigger, ValueType, get_row_type_oid,
 };
 use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, SecurityOption, TriggerOperation};
 use celldb_sql_types::{Type, Value, Volatility};
 
 use super::definition::{define_relation, format_vector};
 use super::{Namespace, OWNER_OID, SystemRelation};
+use crate::SessionHost;
 use crate::deparse::{format_trigger_action, format_trigger_condition};
 use crate::routine::extension::{find_extension, list_extensions};
 use crate::settings::get_display_name;
@@ -65,9 +66,21 @@ fn format_step(step: Option<&AggregateStep>, catalog: &Catalog) -> String {
     }
 }
 
-/// Returns `proconfig`.
-fn list_settings(function: &Function) -> Option<Vec<String>> {
-    let format = |(name, value): &(String, String)| format!("{}={value}", get_display_name(name));
+/// Returns `proconfig`, from which `pg_dump` copies a search path without the database's settings.
+fn list_settings(
+    function: &Function,
+    catalog: &Catalog,
+    host: &dyn SessionHost,
+) -> Option<Vec<String>> {
+    let can_run_as_owner = || {
+        !catalog.has_security_option(function.id, SecurityOption::Definer)
+            || catalog.get_security(function.id).owner_id == OWNER_ROLE_ID
+    };
+    let format = |(name, value): &(String, String)| {
+        let path = (name == "search_path" && can_run_as_owner())
+            .then(|| catalog.expand_user_schema(value, &host.get_database_name()));
+        format!("{}={}", get_display_name(name), path.flatten().as_ref().unwrap_or(value))
+    };
     (!function.settings.is_empty()).then(|| function.settings.iter().map(format).collect())
 }
 
@@ -180,7 +193,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         probin: Text,
         prosqlbody: Text,
         proconfig: [Text] =
-            list_settings(function),
+            list_settings(function, catalog, host),
         proacl: [Text] = super::roles::format_object_acl(function.id, catalog, host),
     }),
     // The built-in functions have no OIDs, so the columns of type `regproc` have names as text.

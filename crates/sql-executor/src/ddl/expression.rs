@@ -27,7 +27,7 @@ impl SchemaEditor<'_> {
         expand_enum_calls(&mut expr, &self.catalog);
         let bindings = record_expression(&expr, table, &self.catalog)?.bindings;
         qualify_names(&mut expr, &bindings, catalog);
-        let environment = &Environment::new(catalog, self.host);
+        let environment = &Environment { catalog, ..self.create_environment() };
         Canonicalizer { table, environment }.create_stored(&expr, literal_type)
     }
 

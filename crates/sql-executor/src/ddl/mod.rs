@@ -88,6 +88,8 @@ struct SchemaEditor<'a> {
     store: &'a dyn RowStore,
     state: &'a ExecutorState,
     host: &'a dyn Host,
+    /// See [`Environment::is_reload_check`].
+    is_reload_check: bool,
 }
 
 /// Returns the command tag of `definition`.
@@ -297,6 +299,7 @@ impl<'a> SchemaEditor<'a> {
             store,
             state,
             host,
+            is_reload_check: false,
         }
     }
 
@@ -332,7 +335,10 @@ impl<'a> SchemaEditor<'a> {
     }
 
     fn create_environment(&self) -> Environment<'_> {
-        Environment::new(&self.catalog, self.host)
+        Environment {
+            is_reload_check: self.is_reload_check,
+            ..Environment::new(&self.catalog, self.host)
+        }
     }
 
     fn send_notice(&self, message: String) {

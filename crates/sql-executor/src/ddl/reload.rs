@@ -24,7 +24,8 @@ type CheckResults = Vec<(String, SqlResult<()>)>;
 
 /// Returns a message with the name of each such definition and the reason.
 pub(crate) fn list_reload_failures(environment: &Environment) -> SqlResult<Vec<String>> {
-    let (catalog, editor) = (environment.catalog, SchemaEditor::new(environment));
+    let catalog = environment.catalog;
+    let editor = SchemaEditor { is_reload_check: true, ..SchemaEditor::new(environment) };
     let mut messages = Vec::new();
     for object in catalog.get_objects().filter(|object| !catalog.is_temporary(object.get_id())) {
         let results = editor.check_object_reload(object)?;

@@ -1,7 +1,11 @@
-//! Look-ups in system relations by their keys.
+//! Look-ups in system relations by their keys, and the validation of look-ups by name.
+
+use std::sync::Arc;
 
 use celldb_sql_binder::system_catalog::find_relation_by_oid;
+use celldb_sql_catalog::{Catalog, SearchPath};
 use celldb_sql_executor::testing::TestSession;
+use celldb_sql_parser::ast::QualifiedName;
 
 const SCHEMA: &str = "
     CREATE SCHEMA archive;
@@ -65,5 +69,36 @@ fn reads_only_the_rows_of_the_named_table() {
         let counts = ["rows=", "Filter: "].into_iter().flat_map(|label| plan.split(label).skip(1));
         let counts = counts.filter(|text| text.starts_with(|first: char| first.is_ascii_digit()));
         assert!(counts.map(parse_count).max().unwrap() < 200, "{plan}");
+    }
+}
+
+/// A look-up visits its namesakes in all schemas, so one for each changed table would be quadratic.
+#[test]
+fn validation_repeats_a_lookup_only_for_a_possible_new_match() {
+    let mut session = TestSession::new(
+        "CREATE SCHEMA own; CREATE TABLE own.accounts (id int);
+         CREATE SCHEMA other; CREATE TABLE other.accounts (id int)",
+    );
+    let get_catalog = |session: &mut TestSession| {
+        session.run_with_host(|_, catalog| Ok(Catalog::clone(catalog))).unwrap()
+    };
+    let old = get_catalog(&mut session);
+    let paths = [SearchPath::new("early, own, late", "owner", 1, None)];
+    let compiled = Arc::new(old.track_reads()).with_search_path(&paths[0]);
+    assert!(compiled.find_relation(&QualifiedName::new("accounts")).is_some());
+    let read_ids = compiled.list_read_ids().into_iter().collect();
+    for (definition, expects_lookup, expected) in [
+        ("ALTER TABLE other.accounts ADD note text", false, false),
+        ("ALTER TABLE own.accounts ADD note text", false, false),
+        ("CREATE SCHEMA added; CREATE TABLE added.accounts (id int)", false, false),
+        ("CREATE SCHEMA early; CREATE SCHEMA late", false, false),
+        ("CREATE TABLE late.accounts (id int)", true, false),
+        ("CREATE TABLE early.accounts (id int)", true, true),
+    ] {
+        session.query_rows(definition);
+        let new = get_catalog(&mut session).track_reads();
+        let is_rebound = new.has_rebound_name(&old, new.get_objects(), &paths, &read_ids);
+        assert_eq!(is_rebound, expected, "{definition}");
+        assert_eq!(!new.list_read_ids().is_empty(), expects_lookup, "{definition}");
     }
 }

@@ -327,6 +327,7 @@ fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_
     let mut session = TestSession::new(
         "CREATE TYPE state AS ENUM ('open', 'due'); CREATE TYPE step AS (state state);
          CREATE TYPE flow AS (step step); CREATE TABLE payment (id int, first flow, last flow);
+         CREATE TYPE tag AS (code bpchar); CREATE TABLE item (id int, tag tag, step step);
          CREATE TABLE source (id int, note text); CREATE TABLE target (LIKE source);
          CREATE FUNCTION get_first(anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT $1[1]'",
     );
@@ -342,6 +343,13 @@ fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_
         format!("CREATE VIEW first_id AS SELECT id FROM get_first({rows})"),
         "ALTER TABLE payment ADD CHECK (first < last)".to_owned(),
         "CREATE VIEW ordered AS SELECT first < last FROM payment".to_owned(),
+        "CREATE VIEW grouped AS SELECT count(*) FROM item GROUP BY tag".to_owned(),
+        "CREATE VIEW tags AS SELECT DISTINCT tag FROM item".to_owned(),
+        "CREATE VIEW counted AS SELECT count(DISTINCT tag) FROM item".to_owned(),
+        "CREATE VIEW united AS SELECT tag FROM item UNION SELECT tag FROM item".to_owned(),
+        "CREATE VIEW found AS SELECT id FROM item WHERE tag IN (SELECT tag FROM item)".to_owned(),
+        "CREATE VIEW ranked AS SELECT rank() OVER (PARTITION BY tag) FROM item".to_owned(),
+        "CREATE VIEW sorted AS SELECT id FROM item ORDER BY ROW(step, 1)".to_owned(),
         create_function("leave", "<<outer>> BEGIN EXIT outer; END"),
         create_function(
             "reset",
@@ -360,6 +368,8 @@ fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_
         "SELECT id FROM unnest({rows}); DO '<<outer>> BEGIN EXIT outer; END';
          CREATE VIEW steps AS SELECT state FROM unnest(ARRAY[ROW('open')::step]);
          CREATE VIEW changes AS SELECT (first).step < (last).step, to_json(payment) FROM payment;
+         CREATE VIEW states AS SELECT count(DISTINCT (id, (step).state)) FROM item GROUP BY step;
+         CREATE VIEW all_steps AS SELECT step FROM item UNION SELECT step FROM item ORDER BY 1;
          CREATE VIEW converted AS SELECT to_json(ROW(source.*)::target) FROM source"
     ));
     assert_failure(
@@ -371,6 +381,11 @@ fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_
     for statement in &statements {
         session.query_rows(statement);
     }
+    // The previous release can have stored such definitions, and an export only checks them.
+    let list_failures = "SELECT celldb_check_definitions()";
+    let expected = session.query_rows(list_failures);
+    session.is_upgrade_finished = false;
+    assert_eq!(session.query_rows(list_failures), expected);
 }
 
 #[test]

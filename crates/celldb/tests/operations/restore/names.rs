@@ -395,6 +395,10 @@ async fn keeps_schema_of_user_alias_under_another_name() {
         let client = connect(region.run(command).await.unwrap().trim_end()).await.unwrap();
         let row = client.query_one("SELECT value, read_item() FROM item", &[]).await.unwrap();
         assert_eq!((row.get(0), row.get(1)), (1, 1), "{command}");
+        // `pg_dump` copies this path without the settings of the database.
+        let query = "SELECT proconfig[1] FROM pg_proc WHERE proname = 'read_item'";
+        let setting: String = client.query_one(query, &[]).await.unwrap().get(0);
+        assert!(setting.ends_with("shop, public"), "{command}: {setting}");
         for (statement, expected) in
             [("SET ROLE app", "public"), (r#"RESET ROLE; SET search_path = "$user""#, "shop")]
         {

@@ -197,6 +197,9 @@ fn a_writer_conflicts_with_ddl_that_changes_what_its_compilation_has_read() {
         ("SELECT get_own()", SHADOW, "40001"),
         ("SET search_path = late, public; TABLE savings; RESET search_path", SHADOW, "40001"),
         ("SET search_path = public, late; TABLE savings", SHADOW, "COMMIT"),
+        ("SET search_path = late, public; SELECT to_regclass('savings')", SHADOW, "40001"),
+        ("SET search_path = late, public; SELECT current_schema()", SHADOW, "40001"),
+        ("SELECT to_regclass('savings'), current_schema()", SHADOW, "COMMIT"),
         ("TABLE savings", SHADOW, "COMMIT"),
         ("TABLE savings", "ALTER ROLE staff CREATEROLE", "COMMIT"),
     ] {
@@ -206,6 +209,21 @@ fn a_writer_conflicts_with_ddl_that_changes_what_its_compilation_has_read() {
             let begin = format!("{path}; COMMIT; {earlier} BEGIN; {query}");
             check_steps(setup, &[&begin, definition, WRITE_AND_COMMIT], expected);
         }
+    }
+}
+
+#[test]
+fn a_writer_with_many_search_paths_conflicts_only_with_ddl_that_rebinds_a_name() {
+    let begin = "BEGIN; DO $$ BEGIN FOR tenant IN 1..1000 LOOP
+        PERFORM set_config('search_path', format('tenant_%s, public', tenant), true);
+        EXECUTE 'TABLE savings';
+    END LOOP; END $$";
+    for (schema, expected) in [("tenant_700", "40001"), ("tenant_1001", "COMMIT")] {
+        let create_table = format!("CREATE TABLE {schema}.savings (balance int)");
+        let create_schema = format!("CREATE SCHEMA {schema}");
+        check_steps(&create_schema, &[begin, &create_table, WRITE_AND_COMMIT], expected);
+        let definition = format!("{create_schema}; {create_table}");
+        check_steps("", &[begin, &definition, WRITE_AND_COMMIT], expected);
     }
 }
 
