@@ -49,6 +49,17 @@ pub fn count_steps(step_count: usize) -> SqlResult<()> {
     check_interrupt()
 }
 
+/// Accounts for `compute`, which cannot fail, and runs it. If the interrupt handler has failed, the
+/// next [`count_steps`] calls it again. Otherwise, such work could consume every check of a statement.
+pub(crate) fn run_with_deferred_error<T>(step_count: usize, compute: impl FnOnce() -> T) -> T {
+    let is_interrupted = count_steps(step_count).is_err();
+    let output = compute();
+    if is_interrupted {
+        STEP_COUNT.set(STEPS_PER_CHECK);
+    }
+    output
+}
+
 /// Calls the interrupt handler now. After an error, every call fails until the statement ends.
 pub fn check_interrupt() -> SqlResult<()> {
     reset_step_count();

@@ -8,7 +8,9 @@ use celldb_engine::follower::{Follower, QuerySettings, VersionSource};
 use celldb_engine::testing::MemoryLog;
 use celldb_engine::{Database, EngineOptions, block_on, find_job_database};
 use celldb_protocol::DatabaseId;
-use celldb_sql_types::{SqlResult, SqlState, check_interrupt, offload, sql_error};
+use celldb_sql_types::{
+    Numeric, SqlResult, SqlState, check_interrupt, count_steps, offload, sql_error,
+};
 use tokio::task::spawn_local;
 
 use crate::harness::{open_session, run_test};
@@ -96,6 +98,21 @@ fn work_that_ignores_its_cancellation_still_yields() {
             std::thread::sleep(EngineOptions::default().time_slice);
             assert!(check_interrupt().is_err());
             assert!(other_task.is_finished());
+            Ok(())
+        });
+        assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);
+    });
+}
+
+#[test]
+fn step_after_long_arithmetic_reports_the_cancellation() {
+    run_test(|fixture| {
+        let number = Numeric::parse(&"7".repeat(60_000)).unwrap();
+        let session = open_session(&fixture.database);
+        session.cancel(sql_error!(QUERY_CANCELED, "statement timeout"));
+        let result = session.run_preemptible(|| {
+            number.multiply(&number).unwrap();
+            assert!(count_steps(1).is_err());
             Ok(())
         });
         assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);

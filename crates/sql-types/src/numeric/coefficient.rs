@@ -6,7 +6,8 @@ use std::ops::{Add, Div, Mul, Neg, Rem, Sub};
 
 use num_bigint::{BigInt, Sign};
 
-use crate::{Cost, count_steps, run_with_cost};
+use crate::interrupt::run_with_deferred_error;
+use crate::{Cost, run_with_cost};
 
 /// Invariant: `Large` holds only values outside the range of `i128`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -163,9 +164,7 @@ fn compute_quadratic(
 }
 
 fn run_arithmetic(cost: Cost, compute: impl FnOnce() -> Coefficient + Send) -> Coefficient {
-    // An error recurs at the next check.
-    count_steps(cost.get_step_count()).ok();
-    run_with_cost(cost, compute)
+    run_with_deferred_error(cost.get_step_count(), || run_with_cost(cost, compute))
 }
 
 macro_rules! implement_operators {
