@@ -26,3 +26,5 @@ The longest remaining polls take about 4.5 ms: copying the tree of 1,500 aggrega
 **Cost.** With the timer and three new tests, the suite took 103 s instead of 96 s, in one concurrent pair of runs.
 
 **Test.** `work_that_ignores_its_cancellation_still_yields`, and the rest of `crates/engine/tests/large_inputs`. The suite failed with each of these: no steps in `numeric` arithmetic, 12 ms of computation in each engine's first execution only, and long system calls. It passed nine of nine runs at load averages of over 100.
+
+**A later margin.** At a load average of 200, `string_agg(DISTINCT ...)` reached 10.6 ms. A row counted as one step, however many arguments its aggregate copied and hashed, and 4,096 rows took 8 to 9 ms. Sorted and general aggregates now count a step for each argument.

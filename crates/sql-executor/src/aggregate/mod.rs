@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use celldb_sql_binder::routine::Routine;
 use celldb_sql_planner::plan::{AggregateCall, Callee, Scalar};
-use celldb_sql_types::{SqlError, SqlResult, Type, Value};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps};
 
 pub(crate) use self::state::{AggregateKind, AggregateState};
 use crate::compiler::Compiler;
@@ -105,6 +105,7 @@ impl Call {
         row: &[Value],
         execution: &Execution,
     ) -> SqlResult<()> {
+        count_steps(row.len())?;
         let space = execution.get_space();
         let SortedInput { sorter, seen_rows } = &mut **input.get_or_insert_with(|| {
             let sorter = Sorter::new(row.len(), &self.keys, usize::MAX, space);

@@ -7,7 +7,7 @@ use celldb_sql_binder::routine::{UserAggregate, check_row_array_size};
 use celldb_sql_catalog::{Oid, TypeArguments};
 use celldb_sql_types::{
     Accumulator, AccumulatorFactory, Category, Context, Cost, Function, Implementation, Numeric,
-    SqlError, SqlResult, Type, Value, compare_values, drop_in_background, offload,
+    SqlError, SqlResult, Type, Value, compare_values, count_steps, drop_in_background, offload,
     run_with_context, select_mode_accumulator, should_offload,
 };
 
@@ -241,6 +241,7 @@ impl GeneralState {
     }
 
     fn add_row(&mut self, arguments: &[Value], context: &dyn Context) -> SqlResult<()> {
+        count_steps(arguments.len())?;
         let accumulator = self.accumulator.as_mut().ok_or_else(create_state_error)?;
         let cost = Cost::of_row(arguments);
         self.uncharged_cost += cost;
