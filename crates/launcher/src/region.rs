@@ -131,12 +131,12 @@ impl LocalRegion {
         loop {
             let requires_health = start_time.elapsed() < CATCH_UP_TIMEOUT;
             let conditions = progress.poll_unmet_conditions(&self.config, requires_health).await?;
-            if conditions.is_empty() {
-                return Ok(());
-            }
             if let Some((name, status)) = self.reap_exited_nodes().first() {
                 let log = fs::read_to_string(self.get_log_path(name)).unwrap_or_default();
                 bail!("{name} ended with {status}: {}", log.lines().last().unwrap_or_default());
+            }
+            if conditions.is_empty() {
+                return Ok(());
             }
             ensure!(
                 start_time.elapsed() < STARTUP_TIMEOUT,

@@ -5,7 +5,7 @@ PREVIOUS_CELLDB is a build of 84ff84c6. With --control that release creates the 
 
 import os
 
-from harness import CELLDB, IS_CONTROL, Client, Region, run_script
+from harness import CELLDB, IS_CONTROL, Client, Region, SqlError, run_script
 
 PREVIOUS_CELLDB = os.environ["PREVIOUS_CELLDB"]
 SCHEMA = """
@@ -27,7 +27,11 @@ def main():
         url = region.create_database("shop")
         switch_binary(region, PREVIOUS_CELLDB if IS_CONTROL else CELLDB)
         with Client(url) as client:
-            if "0A000" in client.get_outcome(SCHEMA):
+            try:
+                client.execute(SCHEMA)
+            except SqlError as error:
+                if IS_CONTROL or "0A000" not in str(error):
+                    raise
                 return False, "the view is refused until the upgrade is finished"
             expected = client.get_outcome("SELECT * FROM counts ORDER BY id")
         switch_binary(region, PREVIOUS_CELLDB)
