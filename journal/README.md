@@ -521,6 +521,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: SQL
 
 - **Valid statements**:
+  [node-forgets-map-version](bug-node-forgets-map-version.md),
+  [short-rollback-is-not-detected](bug-short-rollback-is-not-detected.md),
   [binary-copy-refuses-valid-input](bug-binary-copy-refuses-valid-input.md),
   [commit-action-uses-caller-privileges](bug-commit-action-uses-caller-privileges.md),
   [reset-in-database-removes-general-setting](bug-reset-in-database-removes-general-setting.md),

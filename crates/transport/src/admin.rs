@@ -13,13 +13,18 @@ use crate::{Event, Receiver, Sender};
 /// Connects the `Admin` channel with the node's [`MapSubscription`](crate::MapSubscription).
 #[derive(Default)]
 pub(crate) struct MapVersions {
-    /// The version that the node has.
-    pub current: watch::Sender<u64>,
+    /// The highest version that the node has.
+    current: watch::Sender<u64>,
     /// The highest version that the node has been told to exist.
     pub announced: watch::Sender<u64>,
 }
 
 impl MapVersions {
+    /// A node can have several subscriptions, whose maps arrive in any order.
+    pub fn record_received(&self, version: u64) {
+        self.current.send_modify(|current| *current = version.max(*current));
+    }
+
     pub fn announce(&self, version: u64) {
         self.announced.send_modify(|announced| *announced = version.max(*announced));
     }

@@ -99,7 +99,7 @@ async fn follow_map(
                 known_version = map.version;
                 network.require_format_version(map.format_version);
                 publisher.send_replace(Some(map));
-                network.map_versions.current.send_replace(known_version);
+                network.map_versions.record_received(known_version);
             }
         }
     }
