@@ -23,7 +23,7 @@ fn has_own_order(data_type: Type) -> bool {
 
 fn is_comparing_routine(callee: &Callee) -> bool {
     callee.get_user_function_id().is_none()
-        && COMPARING_ROUTINES.split(' ').any(|name| name == callee.get_name())
+        && COMPARING_ROUTINES.split(' ').any(|name| name == callee.get_unquantified_name())
 }
 
 /// Returns the arguments of `value` if that is a call of `builtin`.

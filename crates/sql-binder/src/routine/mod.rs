@@ -135,6 +135,16 @@ impl Callee {
 
     /// Returns the name of the function, or the symbol of the operator.
     pub fn get_name(&self) -> &'static str {
+        match self.routine {
+            // A rule about an operator does not hold for its application to an array.
+            Routine::Any(_) => "ANY",
+            Routine::All(_) => "ALL",
+            _ => self.get_unquantified_name(),
+        }
+    }
+
+    /// Like [`Self::get_name`], but returns the symbol of the operator that `ANY` or `ALL` applies.
+    pub fn get_unquantified_name(&self) -> &'static str {
         self.routine.get_identity().1
     }
 

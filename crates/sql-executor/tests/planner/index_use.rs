@@ -146,3 +146,28 @@ fn uses_indexes_without_sorting() {
         assert!(names.join(" ") == *expected && !text.contains("Sort"), "{statement}\n{text}");
     }
 }
+
+#[test]
+fn index_does_not_take_an_array_for_the_operand_of_its_operator() {
+    let mut session = TestSession::new(
+        r#"CREATE EXTENSION pg_trgm;
+           CREATE TABLE merchants (id int, name text, tags jsonb);
+           INSERT INTO merchants
+           VALUES (1, 'north bakery', '{"food": 1}'), (2, 'south garage', '{"cars": 1}');
+           CREATE INDEX ON merchants (name);
+           CREATE INDEX ON merchants USING gin (name gin_trgm_ops);
+           CREATE INDEX ON merchants USING gin (tags)"#,
+    );
+    session.plan_options.enable_sequential_scan = false;
+    for (condition, expected_count) in [
+        ("name LIKE ANY ('{north%,south%}')", "2"),
+        ("name LIKE ANY (ARRAY[(SELECT 'north%'), 'south%'])", "2"),
+        ("name ILIKE ALL ('{%NORTH%,%BAKERY%}')", "1"),
+        ("name ~ ANY (ARRAY[(SELECT '^north'), '^south'])", "2"),
+        ("tags ? ANY ('{food,cars}')", "2"),
+        (r#"tags @> ANY (ARRAY['{"food": 1}', '{"cars": 1}']::jsonb[])"#, "2"),
+    ] {
+        let query = format!("SELECT count(*) FROM merchants WHERE {condition}");
+        assert_eq!(session.query_rows(&query), [expected_count], "{condition}");
+    }
+}

@@ -120,7 +120,7 @@ impl Planner<'_> {
             }
             ScalarKind::Call { callee, .. }
                 if matches!(
-                    callee.get_name(),
+                    callee.get_unquantified_name(),
                     "~~" | "~~*" | "@>" | "<@" | "&&" | "?" | "?|" | "?&"
                 ) =>
             {

@@ -130,7 +130,7 @@ impl<'a> ExpressionPrinter<'a> {
     pub fn get_callee_name(&self, callee: &Callee) -> &'a str {
         let user_function =
             callee.get_user_function_id().and_then(|id| self.catalog.get_function(id).ok());
-        user_function.map_or(callee.get_name(), |function| &function.name)
+        user_function.map_or(callee.get_unquantified_name(), |function| &function.name)
     }
 
     pub fn format_slot(&self, slot: Slot) -> String {
