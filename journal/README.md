@@ -521,6 +521,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: SQL
 
 - **Valid statements**:
+  [arithmetic-hides-cancellation](bug-arithmetic-hides-cancellation.md),
+  [index-misses-quantified-matches](bug-index-misses-quantified-matches.md),
   [node-forgets-map-version](bug-node-forgets-map-version.md),
   [short-rollback-is-not-detected](bug-short-rollback-is-not-detected.md),
   [binary-copy-refuses-valid-input](bug-binary-copy-refuses-valid-input.md),
@@ -636,6 +638,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: load and isolation
 
 - **Time and memory of one tenant**:
+  [validation-is-quadratic-in-schemas](bug-validation-is-quadratic-in-schemas.md),
   [drop-owned-stalls-node](bug-drop-owned-stalls-node.md),
   [enum-sort-stalls-node](bug-enum-sort-stalls-node.md),
   [idle-reader-expires-other-snapshots](bug-idle-reader-expires-other-snapshots.md),
