@@ -22,3 +22,17 @@
 **Cost.** A transaction that loads more than `max_database_memory_mib` under savepoints that it never releases now gets 53200. The plan cache holds about 70 plans over 1,000 partitions instead of thousands, and none above 64 MiB (32 MiB in functions). Each allocation adds to one thread-local counter. A payment makes no further allocation.
 
 **Test.** `crates/session/tests/memory_audit`.
+
+## Regression: each session kept its own copy of an evicted plan
+
+**Found by** an independent tester (a model), before the release.
+
+**Symptom.** With 80 prepared statements on a table with 1,095 partitions, each connection of a pool added 230 MiB, and the 20th got 53200. A function with 32 updates of that table added 122 MiB per session.
+
+**Cause.** At their measured size these plans no longer fit the cache. An evicted plan stayed in memory for the session that used it, but no other session could find it.
+
+**Fix.** The cache keeps a weak reference to each evicted plan that is in use and charged (64 KiB or more), and a look-up upgrades it. The plan stays charged to its database, once. It does not return to the cache, where it would evict another one.
+
+**Still open.** Unprepared statements whose plans together exceed the cache are planned at every use: 6 ms of CPU each with 40 statements on 1,095 partitions and 23 ms with 80, instead of 0.6 ms.
+
+**Test.** `evicted_plans_are_charged_and_shared_until_they_are_dropped` in `memory_audit`.

@@ -23,7 +23,7 @@ fn run_statement(session: &Session, plans: &PlanCache, text: &str) -> SqlResult<
 }
 
 #[test]
-fn evicted_plans_are_charged_until_they_are_dropped() {
+fn evicted_plans_are_charged_and_shared_until_they_are_dropped() {
     let _guard = TEST_LOCK.lock();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let test = run_coroutine(|| {
@@ -39,13 +39,19 @@ fn evicted_plans_are_charged_until_they_are_dropped() {
         for text in [table, partitions] {
             run_statement(&session, &plans, text).unwrap();
         }
-        let run_query = |index: usize| {
-            run_statement(&session, &plans, &format!("SELECT sum(amount) AS a{index} FROM events"))
-        };
+        let format_query = |index: usize| format!("SELECT sum(amount) AS a{index} FROM events");
+        let run_query = |index| run_statement(&session, &plans, &format_query(index));
         let mut kept_plans = Vec::new();
         let error =
             (0..500).find_map(|index| run_query(index).map(|plan| kept_plans.push(plan)).err());
         assert_eq!(error.map(|error| error.state), Some(SqlState::OUT_OF_MEMORY));
+        // Evicted plans that are in use are shared, so they need no more memory.
+        let catalog = session.begin(TransactionOptions::default()).get_catalog().unwrap();
+        for (index, plan) in kept_plans.iter().enumerate() {
+            let result =
+                session.run_preemptible(|| plans.prepare(&format_query(index), &[], &catalog));
+            assert!(Arc::ptr_eq(plan, &result.unwrap()), "plan {index} was copied");
+        }
         run_statement(&session, &plans, "SELECT count(*) FROM events_1").unwrap();
         // The cache has not kept the refusal.
         let refused_index = std::mem::take(&mut kept_plans).len();

@@ -1,7 +1,7 @@
 //! The plans of one node, shared by all sessions and by all databases with equal catalogs.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use celldb_sql_parser::parse_statements;
 use celldb_sql_planner::SampleCache;
@@ -13,7 +13,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::normalize::normalize_literals;
 use crate::Plan;
 use crate::procedural::FunctionStatementCache;
-use crate::statement::{CacheEntry, DataStatement, StatementCache, estimate_statement_bytes};
+use crate::statement::{
+    CacheEntry, DataStatement, StatementCache, WeakEntry, estimate_statement_bytes,
+};
 use crate::write::KeyStatementCache;
 use celldb_sql_binder::routine::internal::is_object_name;
 use celldb_sql_catalog::Catalog;
@@ -48,6 +50,39 @@ impl CacheEntry for Entry {
 
     fn find_statement(&self) -> Option<&DataStatement> {
         self.result.as_ref().ok()?.find_statement()
+    }
+
+    /// A prepared statement owns the plan, not the entry.
+    fn downgrade_if_shared(self: &Arc<Self>) -> Option<Box<dyn WeakEntry<Self>>> {
+        let plan = self.result.as_ref().ok().filter(|plan| Arc::strong_count(plan) > 1)?;
+        Some(Box::new(EvictedEntry {
+            search_path: Arc::clone(&self.search_path),
+            text: self.text.clone(),
+            declared_types: self.declared_types.clone(),
+            plan: Arc::downgrade(plan),
+        }))
+    }
+}
+
+struct EvictedEntry {
+    search_path: Arc<[String]>,
+    text: Box<str>,
+    declared_types: Box<[Type]>,
+    plan: Weak<Plan>,
+}
+
+impl WeakEntry<Entry> for EvictedEntry {
+    fn has_owner(&self) -> bool {
+        self.plan.strong_count() > 0
+    }
+
+    fn upgrade_entry(&self) -> Option<Arc<Entry>> {
+        Some(Arc::new(Entry {
+            result: Ok(self.plan.upgrade()?),
+            search_path: Arc::clone(&self.search_path),
+            text: self.text.clone(),
+            declared_types: self.declared_types.clone(),
+        }))
     }
 }
 

@@ -5,8 +5,9 @@ mod variant_charge;
 use std::hash::Hash;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use celldb_quota::STEP_BYTES;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_types::drop_in_background;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -32,6 +33,30 @@ pub(crate) trait CacheEntry: Send + Sync + 'static {
     fn estimate_bytes(&self) -> usize;
     fn find_catalog(&self) -> Option<&Catalog>;
     fn find_statement(&self) -> Option<&DataStatement>;
+
+    /// Returns a weak reference if the statement has an owner besides the cache.
+    fn downgrade_if_shared(self: &Arc<Self>) -> Option<Box<dyn WeakEntry<Self>>>
+    where
+        Self: Sized,
+    {
+        (Arc::strong_count(self) > 1).then(|| Box::new(Arc::downgrade(self)) as _)
+    }
+}
+
+/// A reference to an evicted entry that does not keep its statement in memory.
+pub(crate) trait WeakEntry<Entry>: Send {
+    fn has_owner(&self) -> bool;
+    fn upgrade_entry(&self) -> Option<Arc<Entry>>;
+}
+
+impl<Entry: CacheEntry> WeakEntry<Entry> for Weak<Entry> {
+    fn has_owner(&self) -> bool {
+        self.strong_count() > 0
+    }
+
+    fn upgrade_entry(&self) -> Option<Arc<Entry>> {
+        self.upgrade()
+    }
 }
 
 /// New and reused entries go to the young generation. When that holds half of the capacity, it
@@ -49,6 +74,9 @@ struct Generations<Key, Entry: CacheEntry> {
     young_catalog_hashes: FxHashSet<u128>,
     /// The size that `old` had when it was young.
     old_bytes: usize,
+    /// Evicted entries that sessions still use, and that other sessions share instead of compiling a copy.
+    /// Each is charged to a database, which bounds their number.
+    evicted_in_use: FxHashMap<(u128, Key), Box<dyn WeakEntry<Entry>>>,
 }
 
 /// Makes a cache cover the [`VariantCharge`] of an entry for as long as it has that entry.
@@ -88,14 +116,20 @@ impl CacheUsage {
 
 impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<Key, Entry> {
     pub fn new(capacity_bytes: usize) -> Self {
-        let (young, old, young_catalog_hashes, old_bytes) = Default::default();
+        let (young, old, young_catalog_hashes, old_bytes, evicted_in_use) = Default::default();
         Self {
             usage: Arc::new(CacheUsage {
                 generation_capacity_bytes: capacity_bytes / 2,
                 young_bytes: AtomicUsize::new(0),
                 has_oversized_entry: AtomicBool::new(false),
             }),
-            generations: Mutex::new(Generations { young, old, young_catalog_hashes, old_bytes }),
+            generations: Mutex::new(Generations {
+                young,
+                old,
+                young_catalog_hashes,
+                old_bytes,
+                evicted_in_use,
+            }),
         }
     }
 
@@ -108,7 +142,12 @@ impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<K
         if let Some(entry) = generations.young.get(&(catalog_hash, key)) {
             return Some(Arc::clone(&entry.0));
         }
-        let entry = Arc::clone(&generations.old.remove(&(catalog_hash, key))?.0);
+        let Some(entry) =
+            generations.old.remove(&(catalog_hash, key)).map(|entry| Arc::clone(&entry.0))
+        else {
+            // It stays outside the generations, where it would only evict another entry.
+            return generations.evicted_in_use.get(&(catalog_hash, key))?.upgrade_entry();
+        };
         drop(generations);
         self.insert(catalog_hash, key, Arc::clone(&entry));
         Some(entry)
@@ -141,14 +180,25 @@ impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<K
     fn lock_generations(&self, added_bytes: usize) -> MutexGuard<'_, Generations<Key, Entry>> {
         // The cache is valid between any two of its operations, so a poisoned lock is usable.
         let mut generations = self.generations.lock().unwrap_or_else(PoisonError::into_inner);
-        let Generations { young, old, young_catalog_hashes, old_bytes } = &mut *generations;
+        let Generations { young, old, young_catalog_hashes, old_bytes, evicted_in_use } =
+            &mut *generations;
+        let mut record_eviction = |key: &(u128, Key), entry: &CachedEntry<Entry>| {
+            if entry.get_excess_bytes() >= STEP_BYTES
+                && let Some(weak_entry) = entry.0.downgrade_if_shared()
+            {
+                evicted_in_use.insert(*key, weak_entry);
+            }
+        };
+        let mut has_evicted = false;
         let CacheUsage { generation_capacity_bytes, young_bytes, has_oversized_entry } =
             &*self.usage;
         if has_oversized_entry.load(Relaxed) {
             has_oversized_entry.store(false, Relaxed);
+            has_evicted = true;
             for entries in [&mut *young, &mut *old] {
                 let oversized = entries
-                    .extract_if(|_, entry| entry.get_excess_bytes() > *generation_capacity_bytes);
+                    .extract_if(|_, entry| entry.get_excess_bytes() > *generation_capacity_bytes)
+                    .inspect(|(key, entry)| record_eviction(key, entry));
                 drop_in_background(Vec::from_iter(oversized));
             }
         }
@@ -157,11 +207,16 @@ impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<K
             && (added_bytes > 0 || young.len() > 1)
         {
             let evicted = std::mem::replace(old, std::mem::take(young));
+            evicted.iter().for_each(|(key, entry)| record_eviction(key, entry));
+            has_evicted = true;
             if *generation_capacity_bytes > MAX_INLINE_DROP_BYTES {
                 drop_in_background(evicted);
             }
             young_catalog_hashes.clear();
             *old_bytes = young_bytes.swap(0, Relaxed);
+        }
+        if has_evicted {
+            evicted_in_use.retain(|_, entry| entry.has_owner());
         }
         generations
     }

@@ -22,7 +22,7 @@ use celldb_transaction::{TableLock, TableLockMode, TableSchema};
 use self_cell::self_cell;
 
 use self::cache::VariantCharge;
-pub(crate) use self::cache::{CacheEntry, StatementCache, estimate_statement_bytes};
+pub(crate) use self::cache::{CacheEntry, StatementCache, WeakEntry, estimate_statement_bytes};
 pub(crate) use self::expressions::CompiledExpressions;
 pub(crate) use self::key_search::{has_same_form, list_full_indexes};
 use self::partition_sample::PartitionSample;
