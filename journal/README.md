@@ -521,6 +521,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: SQL
 
 - **Valid statements**:
+  [large-constant-is-copied-on-event-loop](bug-large-constant-is-copied-on-event-loop.md),
+  [migration-loses-history-row](bug-migration-loses-history-row.md),
   [arithmetic-hides-cancellation](bug-arithmetic-hides-cancellation.md),
   [index-misses-quantified-matches](bug-index-misses-quantified-matches.md),
   [node-forgets-map-version](bug-node-forgets-map-version.md),

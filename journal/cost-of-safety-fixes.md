@@ -52,3 +52,12 @@ With cold data and a frozen zone (`--cold --reuse --databases 1000 --rate 10000 
 | `tpcb` | `SERIALIZABLE` | 3,431, 4,066, 3,978 | 3,145, 3,467, 2,968 | -21% |
 
 The losses match what the exemptions had gained: each statement at `READ COMMITTED` now waits for a round, and `tpcb` increments busy rows, whose tags wait for durability. That is the price of never sending a stale or non-durable tag, so the fixes stay.
+
+## The fixes of outages
+
+The cached `celldb demo` on an otherwise idle machine of 32 cores, alternately. The fixes were timed together, not one by one. In the third pair the host withheld CPU for 748 and 473 s.
+
+| | `55c9144b` | `8d1846d1` |
+|---|---|---|
+| CPU per request, µs | 482, 470, 825 | 471, 480, 658 |
+| Longest payment at the surviving gateways, s | 0.32, 0.27, 29.8 | 0.27, 0.25, 6.8 |

@@ -243,6 +243,8 @@ async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
     assert_eq!(restore(&region, "").await, Ok(3005));
     let list_archived = async || region.run("db list --archived").await.unwrap();
     wait_until("the deletions are archived", async || list_archived().await == "kept\n").await;
+    // Within the tolerance, only the owner's record of the deletion proves that no commit is missing.
+    wait_past_tolerance().await;
     // That list may precede the last copy, whose creation could then be archived without its deletion.
     wait_until_current(&region).await;
 

@@ -20,7 +20,11 @@ impl Clone for Scalar {
     fn clone(&self) -> Self {
         // A cancellation also fails the next check, which can report it.
         count_steps(1).ok();
-        Self { kind: self.kind.clone(), data_type: self.data_type }
+        let kind = match &self.kind {
+            ScalarKind::Constant(value) => ScalarKind::Constant(value.copy()),
+            kind => kind.clone(),
+        };
+        Self { kind, data_type: self.data_type }
     }
 }
 

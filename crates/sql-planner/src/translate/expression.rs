@@ -17,7 +17,7 @@ impl<'a> Translator<'a, '_> {
             return Ok(Scalar::from_slot(self.capture_slot(value), data_type));
         }
         let kind = match &expression.kind {
-            ExprKind::Constant(value) => ScalarKind::Constant(value.clone()),
+            ExprKind::Constant(value) => ScalarKind::Constant(value.copy()),
             ExprKind::Parameter(index) => return self.translate_parameter(*index, data_type),
             ExprKind::Column(column) => ScalarKind::Slot(self.resolve_column(*column)?),
             ExprKind::Call { callee, arguments } => {
