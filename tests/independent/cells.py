@@ -142,6 +142,17 @@ def move_and_restart_cell(fault: Fault) -> None:
         interrupt_moves(fault, functools.partial(fault.region.kill_nodes, nodes))
 
 
+def kill_owners_after_moves(fault: Fault) -> None:
+    """Moves only the target, and back, so that later scenarios find it in its first cell."""
+    region = fault.region
+    for _ in range(2):
+        finish_move(region, fault.target)
+        fault.expect_writes()
+        region.kill_nodes([region.get_owner(fault.target.name)])
+        fault.expect_writes()
+        region.start_nodes(region.nodes)
+
+
 def move_and_cancel(fault: Fault) -> None:
     def cancel_moves() -> None:
         for database in fault.databases:

@@ -12,6 +12,7 @@ from history import (
     APPEND_KINDS,
     BULK_KEY,
     BULK_ROW_COUNT,
+    INTERRUPTED_CALL_SQLSTATE,
     LARGE_KEY,
     NOTICE_SECONDS,
     History,
@@ -168,6 +169,11 @@ def get_expected_sqlstates(history: History, transaction: Transaction) -> list[s
     sqlstates: list[str | None] = [*EXPECTED_SQLSTATES]
     if any(step.kind == "failing_insert" for step in transaction.steps):
         sqlstates.append("22012")
+    if transaction.call_id is not None:
+        sqlstates.append(INTERRUPTED_CALL_SQLSTATE)
+    # A failover or a move removes a held cursor.
+    if transaction.mode == "autocommit" and transaction.steps[0].kind == "fetch_all":
+        sqlstates.append("34000")
     if transaction.sqlstate == "53100" and any(step.kind != "read" for step in transaction.steps):
         intervals = [interval for interval in history.intervals if interval.kind == "disk_full"]
         sqlstates += ["53100" for interval in intervals if interval.overlaps(transaction)]

@@ -12,7 +12,19 @@ from typing import Any, Literal, Protocol
 
 import psycopg
 from batches import BATCH_STATEMENTS, CREATE_BATCHES, SCAN_KINDS, iterate_copy_rows, record_scan
-from history import BULK_KEY, BULK_ROW_COUNT, CALL_KINDS, Mode, Step, StepKind, Transaction
+from feature_schema import FEATURE_STATEMENTS
+from history import (
+    BULK_KEY,
+    BULK_ROW_COUNT,
+    CALL_KINDS,
+    MIGRATION_KINDS,
+    PROXY_NAME,
+    Mode,
+    ScannedRow,
+    Step,
+    StepKind,
+    Transaction,
+)
 from psycopg.pq import TransactionStatus
 from region import wait_until
 
@@ -82,12 +94,15 @@ STATEMENTS: dict[StepKind, list[str]] = {
         UPSERT,
     ],
     **BATCH_STATEMENTS,
+    **FEATURE_STATEMENTS,
 }
 
 # A reader reads the newest acknowledged write. It never blocks on a write of its own, so it keeps
 # querying an owner that has been replaced. An overloader sends mostly CPU-bound queries.
-ClientRole = Literal["writer", "reader", "bulk", "overloader", "large_writer", "large_reader"]
-LONGEST_PAUSE_SECONDS = {"writer": 0.1, "reader": 0.1, "bulk": 2, "overloader": 0}
+ClientRole = Literal[
+    "writer", "reader", "bulk", "overloader", "large_writer", "large_reader", "migrator"
+]
+LONGEST_PAUSE_SECONDS = {"writer": 0.1, "reader": 0.1, "bulk": 2, "overloader": 0, "migrator": 0.6}
 
 Connection = psycopg.Connection[tuple[Any, ...]]
 Cursor = psycopg.Cursor[tuple[Any, ...]]
@@ -103,6 +118,8 @@ class Database:
     # The destination of an unfinished move.
     next_cell: str | None = None
     has_batches: bool = False
+    # Whether it has the tables of `feature_schema`.
+    has_features: bool = False
     transactions: list[Transaction] = field(default_factory=list)
     transaction_ids: Iterator[int] = field(default_factory=itertools.count)
     # Readers and large clients have their own ids, because writers choose their keys by id.
@@ -154,6 +171,10 @@ def record_result(step: Step, cursor: Cursor) -> None:
         step.lists = dict.fromkeys(keys, "") | dict(cursor.fetchall())
     elif step.kind in SCAN_KINDS:
         record_scan(step, cursor.fetchall())
+    elif step.kind in ("scan_range", "fetch", "fetch_all"):
+        step.rows, step.is_complete = [ScannedRow(*row) for row in cursor.fetchall()], True
+        if step.kind == "scan_range":
+            step.lists = {row.key: row.items for row in step.rows}
     elif step.kind == "read_bulk":
         rows = cursor.fetchall()
         step.lists = {BULK_KEY: "".join(item for key, item in rows if key == BULK_KEY)}
@@ -168,7 +189,7 @@ def run_step(connection: Connection, step: Step, prepare: bool | None = None) ->
             with cursor.copy(statement) as copy:
                 bulk_rows = (f"{i + 1}\t{step.element}\n" for i in range(BULK_ROW_COUNT))
                 copy.write("".join(bulk_rows if step.kind == "copy" else iterate_copy_rows(step)))
-        elif statement.startswith("DO"):
+        elif statement.startswith("DO") or step.kind in MIGRATION_KINDS:
             text = psycopg.ClientCursor(connection).mogrify(statement, get_parameters(step))
             cursor.execute(text, prepare=False)
         else:
@@ -257,6 +278,17 @@ class Client:
     def is_reachable(self) -> bool:
         return self.cell is None or self.cell in self.database.cells
 
+    def is_proxied(self) -> bool:
+        return self.gateway == PROXY_NAME
+
+    def get_login_parameters(self) -> dict[str, Any]:
+        """Returns the parameters that replace those of the database's URL."""
+        host, port = self.address.split(":")
+        return {"host": host, "port": port} | ({"sslmode": "disable"} if self.is_proxied() else {})
+
+    def connect(self) -> Connection:
+        return psycopg.connect(self.database.url, autocommit=True, **self.get_login_parameters())
+
     def get_longest_pause_seconds(self) -> float:
         return LONGEST_PAUSE_SECONDS[self.role]
 
@@ -309,10 +341,26 @@ class Client:
 
     def list_relay_cells(self, cell_index: int) -> list[str]:
         """Returns the cells in which a gateway that the client has not chosen may be on its path."""
+        if self.is_proxied():
+            return []
         # A move ends by extending `cells` and then clearing `next_cell`, so this order misses none.
         next_cell, cells = self.database.next_cell, self.database.cells
         path = cells[cell_index if "router" in self.gateway else cell_index + 1 :]
         return sorted({*path, *([next_cell] if next_cell else [])})
+
+    def run_operation(self, connection: Connection) -> list[Transaction]:
+        transaction = self.generate_read() if self.role == "reader" else self.generate_transaction()
+        run_transaction(connection, transaction)
+        return [transaction]
+
+    def record_transaction(self, transaction: Transaction, cell_index: int) -> None:
+        transaction.relay_cells = self.list_relay_cells(cell_index)
+        self.database.transactions.append(transaction)
+        if transaction.outcome == "committed":
+            self.last_commit_start_time = transaction.start_time
+        if transaction.outcome == "committed" and transaction.get_appends():
+            self.database.last_write_start_time = transaction.start_time
+            self.database.last_write_key = transaction.get_appends()[0].key
 
     def run_session(
         self, connection: Connection, cell_index: int, stop_event: threading.Event
@@ -320,26 +368,16 @@ class Client:
         if self.is_read_committed:
             connection.execute("SET default_transaction_isolation = 'read committed'")
         while not stop_event.wait(self.generator.uniform(0, self.get_longest_pause_seconds())):
-            transaction = (
-                self.generate_read() if self.role == "reader" else self.generate_transaction()
-            )
-            run_transaction(connection, transaction)
-            transaction.relay_cells = self.list_relay_cells(cell_index)
-            self.database.transactions.append(transaction)
-            if transaction.outcome == "committed":
-                self.last_commit_start_time = transaction.start_time
-            if transaction.outcome == "committed" and transaction.get_appends():
-                self.database.last_write_start_time = transaction.start_time
-                self.database.last_write_key = transaction.get_appends()[0].key
+            for transaction in self.run_operation(connection):
+                self.record_transaction(transaction, cell_index)
             if connection.info.transaction_status != TransactionStatus.IDLE:
                 connection.execute("ROLLBACK")
 
     def run(self, stop_event: threading.Event) -> None:
-        host, port = self.address.split(":")
         while not stop_event.wait(0.2):
-            url, cell_index = self.database.url, self.find_cell_index()
+            cell_index = self.find_cell_index()
             try:
-                with psycopg.connect(url, host=host, port=port, autocommit=True) as connection:
+                with self.connect() as connection:
                     self.run_session(connection, cell_index, stop_event)
             except psycopg.OperationalError:
                 continue

@@ -98,7 +98,7 @@ def create_fault(
     name: str, region: Region, databases: list[Database], clients: list[Client], seed: str
 ) -> Fault:
     generator = random.Random(seed)
-    target = generator.choice([d for d in databases if d.has_batches] or databases)
+    target = generator.choice([d for d in databases if d.has_batches or d.has_features] or databases)
     entry = next(e for e in region.get_status()["databases"] if e["name"] == target.name)
     owner, logs = region.get_owner(target.name), region.get_nodes("log")
     zones = [owner.zone, *generator.sample(sorted({n.zone for n in logs} - {owner.zone}), 2)]

@@ -6,6 +6,11 @@ from typing import Literal, NamedTuple
 BULK_KEY = -1
 BULK_ROW_COUNT = 25_000
 LARGE_KEY = -2
+SCHEMA_KEY = -4
+# The `gateway` of a client of `celldb proxy`. No fault has this name, so none excuses an error.
+PROXY_NAME = "proxy"
+# A procedure has committed some or all of its transactions.
+INTERRUPTED_CALL_SQLSTATE = "2D000"
 # A client notices a closed connection only at its next request.
 NOTICE_SECONDS = 3
 
@@ -16,14 +21,22 @@ StepKind = Literal[
     "copy_batch", "insert_batch", "replace_batch", "update_batch", "delete_batch",
     "truncate_batches", "rebuild_index", "rewrite_table", "failing_insert", "handled_insert",
     "lock_table", "savepoint", "rollback_to_savepoint", "scan_table", "scan_index",
+    "move_row", "procedure_append", "scan_range", "declare", "declare_held", "fetch", "fetch_all",
+    "replace_column", "rewrite_column", "replace_function", "replace_policy", "replace_partition",
+    "replace_index", "grant", "revoke", "change_password",
 ]  # fmt: skip
 Mode = Literal["autocommit", "query", "pipeline", "interactive"]
 Ending = Literal["commit", "rollback", "disconnect"]
 Outcome = Literal["committed", "aborted", "unknown"]
 
 CALL_KINDS: tuple[StepKind, ...] = ("call", "locked_call")
+MIGRATION_KINDS: tuple[StepKind, ...] = (
+    "replace_column", "rewrite_column", "replace_function", "replace_policy", "replace_partition",
+    "replace_index", "grant", "revoke", "change_password",
+)  # fmt: skip
 APPEND_KINDS = (
     "update", "upsert", "insert", "copy", "insert_select", "ddl", "do_block", *CALL_KINDS,
+    "move_row", "procedure_append", *MIGRATION_KINDS,
 )  # fmt: skip
 
 
@@ -37,6 +50,15 @@ class Batch(NamedTuple):
     valid_row_count: int
 
 
+class ScannedRow(NamedTuple):
+    """A row of `lists`, with the values that identify the definitions which the query has used."""
+
+    key: int
+    items: str
+    marker: str
+    version: str
+
+
 @dataclass(slots=True)
 class Step:
     """One operation on the table `lists`, which maps keys to lists of unique elements.
@@ -44,7 +66,7 @@ class Step:
     The kinds `copy`, `insert_select` and `ddl` append `element` to the list of BULK_KEY, and replace
     the table `bulk` with BULK_ROW_COUNT rows of that element. A call reads a list and appends to it
     inside a function. `restore` reads all lists of a restored copy. The kinds after it work on
-    the table `batches`, and their `key` is a slot.
+    the table `batches`, and their `key` is a slot. Those from `move_row` on are in `feature_schema`.
     """
 
     kind: StepKind
@@ -59,6 +81,9 @@ class Step:
     batches: list[Batch] | None = None
     # An interactive client waits this long before it sends the step.
     delay_seconds: float = 0.0
+    # The result of a range scan, a FETCH or a whole cursor, and whether all of it has arrived.
+    rows: list[ScannedRow] = field(default_factory=list)
+    is_complete: bool = False
 
 
 @dataclass(slots=True)
@@ -81,6 +106,8 @@ class Transaction:
     # These two apply to interactive transactions.
     ending: Ending = "commit"
     finished_step_count: int = 0
+    # For a transaction of a procedure, the id of the call's first transaction.
+    call_id: int | None = None
 
     def is_large_write(self) -> bool:
         return self.steps[0].kind == "upsert" and self.steps[0].key == LARGE_KEY

@@ -11,6 +11,7 @@ import time
 import tomllib
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import effects
 import psycopg
@@ -18,10 +19,13 @@ from batches import count_old_snapshot_scans
 from checker import CHECKS, check_measurements
 from clients import Client, ClientRole, Database, read_lists, run_clients, scan_batches
 from faults import create_fault
-from history import History, Interval, Measurement, Transaction
+from feature_checks import FEATURE_CHECKS, FeatureHistory
+from feature_mutations import check_feature_mutants
+from features import FeatureWorkload, create_workload
+from history import PROXY_NAME, History, Transaction
 from large_clients import LargeClient
 from mutations import check_large_mutants, check_mutants
-from region import Region, wait_until
+from region import PROXY_ADDRESS, Region, wait_until
 from suites import Suite
 
 # Leaves 30 s of a 6-minute run for the checks.
@@ -38,6 +42,7 @@ class Recording:
     clients: list[Client] = dataclasses.field(default_factory=list)
     effect_clients: list[effects.EffectClient] = dataclasses.field(default_factory=list)
     effect_history: effects.EffectHistory = dataclasses.field(default_factory=effects.EffectHistory)
+    features: FeatureWorkload | None = None
 
     def create_databases(self) -> None:
         for index in range(self.suite.database_count):
@@ -75,6 +80,9 @@ class Recording:
                     add_client(gateway.name, gateway.address, cell, role)
             if database.has_batches:
                 self.create_large_clients(database, generator)
+            if suite.has_features and database.cells == ["cell1"]:
+                for role in ("writer", "writer", "reader"):
+                    add_client(PROXY_NAME, PROXY_ADDRESS, "cell1", role)
             if suite.cell_count > 1:
                 router, cell = generator.choice(config["routers"]), database.cells[0]
                 add_client(router["name"], router["client_address"], None, "writer")
@@ -102,6 +110,11 @@ class Recording:
                 )
                 self.effect_clients.append(client)
 
+    def create_feature_clients(self) -> None:
+        self.features = create_workload(self.region, random.Random(self.seed))
+        self.databases.insert(0, self.features.database)
+        self.clients += self.features.writers
+
     def restart_nodes(self) -> None:
         region = self.region
         region.start_nodes(region.nodes if self.suite.needs_control else region.get_nodes())
@@ -128,10 +141,13 @@ class Recording:
 
     def record_histories(self, pattern: str) -> list[str]:
         """Returns the run's failure, if any. After one, it restarts all nodes for the final read."""
-        with run_clients([*self.clients, *self.effect_clients]):
+        observers = self.features.list_observers() if self.features else []
+        with run_clients([*self.clients, *self.effect_clients, *observers]):
             try:
                 time.sleep(3)
                 self.inject_faults(pattern)
+                if self.features:
+                    self.features.wait_for_every_operation()
             except RUN_ERRORS as error:
                 status = json.dumps(self.region.get_status())
                 (self.region.directory / "status.json").write_text(status)
@@ -145,6 +161,8 @@ class Recording:
             for interval in self.region.intervals
             if interval.database_names is None or database.name in interval.database_names
         ]
+        if self.features and database.has_features:
+            return self.features.read_history(intervals)
         if database.has_batches:
             read_id, start_time = next(database.read_ids), time.monotonic()
             steps = scan_batches(database.url, read_id)
@@ -162,6 +180,8 @@ class Recording:
         self.create_clients()
         if suite.has_effects:
             self.create_effect_clients()
+        if suite.has_features:
+            self.create_feature_clients()
         if not suite.needs_control:
             region.kill_nodes(region.get_nodes("control"))
         violations = self.record_histories(pattern)
@@ -174,7 +194,7 @@ class Recording:
             violations += effects.check_effects(self.effect_history)
         violations += check_measurements(region.measurements)
         for name, history in histories.items():
-            violations += [f"{name}: {message}" for check in CHECKS for message in check(history)]
+            violations += [f"{name}: {message}" for message in check_history(history)]
         if self.databases[0].has_batches:
             violations += check_large_mutants(histories[self.databases[0].name])
         return [*violations, *check_mutants(histories[self.databases[-1].name])]
@@ -195,14 +215,26 @@ class Recording:
         if operations := self.effect_history.operations:
             outcomes = Counter(f"{o.kind} {o.outcome} {o.sqlstate or '-'}" for o in operations)
             print("effects:", dict(outcomes))
+        if self.features:
+            self.features.print_summary()
         print("moves:", sum(len(database.cells) - 1 for database in self.databases))
 
     def save_history(self) -> None:
-        records: list[Interval | Measurement | Transaction | effects.EffectHistory]
+        records: list[Any]
         records = [*self.region.intervals, *self.region.measurements, *self.get_transactions()]
         records.append(self.effect_history)
+        if self.features:
+            records += self.features.probes
+            records += [stream for c in self.features.consumers for stream in c.streams]
         with (self.region.directory / "history.jsonl").open("w") as file:
             file.writelines(json.dumps(dataclasses.asdict(record)) + "\n" for record in records)
+
+
+def check_history(history: History) -> list[str]:
+    if not isinstance(history, FeatureHistory):
+        return [message for check in CHECKS for message in check(history)]
+    messages = [message for check in FEATURE_CHECKS for message in check(history)]
+    return messages or list(check_feature_mutants(history))
 
 
 def raise_timeout(_signal_number: int, _frame: object) -> None:

@@ -19,6 +19,7 @@ from history import NOTICE_SECONDS, Interval, Measurement
 
 # Each suite has a network namespace of its own. The ports are below the ephemeral range.
 BASE_PORT = 28000
+PROXY_ADDRESS = f"127.0.0.1:{BASE_PORT - 1}"
 
 
 def wait_until(
@@ -78,6 +79,7 @@ class Region:
         self.blocked_paths: set[tuple[Node, Node]] = set()
         self.open_cut_offs: dict[Node, Interval] = {}
         self.launcher: subprocess.Popen[bytes] | None = None
+        self.proxy: subprocess.Popen[bytes] | None = None
 
     def create(self, options: list[str], settings: dict[str, str], extra_config: str) -> None:
         self.start("--distinct-addresses", f"--base-port={BASE_PORT}", *options)
@@ -123,6 +125,15 @@ class Region:
         if self.launcher is not None:
             self.launcher.terminate()
             self.launcher.wait()
+        if self.proxy is not None:
+            self.proxy.kill()
+            self.proxy.wait()
+
+    def start_proxy(self, url: str) -> None:
+        """Starts `celldb proxy` on PROXY_ADDRESS, for the cell of `url`."""
+        argv = [str(self.binary), "proxy", f"--listen={PROXY_ADDRESS}", url]
+        with (self.directory / "logs" / "proxy.log").open("a") as log_file:
+            self.proxy = subprocess.Popen(argv, stdout=log_file, stderr=log_file)
 
     def start_command(self, *arguments: str) -> subprocess.Popen[str]:
         argv = [str(self.binary), *arguments, "--config", str(self.config_path)]

@@ -33,6 +33,8 @@ class Suite:
     has_moves: bool = False
     # Whether a further database gets the clients of `effects`. They would delay handoffs.
     has_effects: bool = False
+    # Whether a further database gets the clients of `features`, and all get clients of the proxy.
+    has_features: bool = False
     needs_control: bool = True
     options: list[str] = field(default_factory=list)
     settings: dict[str, str] = field(default_factory=dict)
@@ -120,6 +122,23 @@ SUITES = {
         bulk_database_count=2,
         has_effects=True,
         needs_control=False,
+    ),
+    "features": Suite(
+        [
+            faults.kill_owner,
+            faults.freeze_owners_repeatedly,
+            faults.kill_and_freeze_gateways,
+            faults.destroy_zone_and_log_node,
+            faults.cold_start,
+            network.partition_zone,
+            network.partition_owner_from_gateways,
+            cells.kill_owners_after_moves,
+        ],
+        database_count=1,
+        contended_database_count=0,
+        cell_count=2,
+        has_features=True,
+        options=["--tls"],
     ),
     "disks": Suite(
         [
