@@ -8,6 +8,6 @@
 
 **Cause.** Arithmetic cannot fail, so it ignored the error of `count_steps`, and that call restarted the count. The statement's own step for each row then almost never reached a check.
 
-**Fix.** `run_with_deferred_error` leaves the count at its limit after an error, so that the next step reports it. The other callers that ignore the error mostly count a few steps at a time, and are unchanged: a check at each of their steps would slow the rest of a cancelled sort. They can delay a cancellation in the same way if a row has thousands of their steps, as in a comparison of long arrays.
+**Fix.** `run_with_deferred_error` leaves the count at its limit after an error, so that the next step reports it. The other callers that ignored the error [had the same bug](bug-ignored-cancellation-checks.md).
 
 **Test.** `step_after_long_arithmetic_reports_the_cancellation` in `crates/engine/tests/large_inputs`.

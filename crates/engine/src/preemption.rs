@@ -93,7 +93,7 @@ pub(crate) fn clear_scope() {
 /// Connects [`count_steps`](celldb_sql_types::count_steps), the offloading of work and memory charges to the running statement.
 pub(crate) fn install_handlers() {
     set_interrupt_handler(|| check_job_cancellation().and_then(|()| check_running_scope()));
-    set_failure_handler(fail_statement);
+    set_failure_handler(fail_statement, check_scope_failure);
     set_workers(&ScopeWorkers);
     celldb_quota::set_account_source(|| {
         find_job_account().or_else(|| Some(find_interrupt()?.get_memory_account().clone()))

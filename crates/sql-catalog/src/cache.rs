@@ -4,7 +4,9 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use celldb_quota::{Account, Charge, count_allocations, find_account};
-use celldb_sql_types::{BYTES_PER_STEP, SqlResult, count_steps, sql_error};
+use celldb_sql_types::{
+    BYTES_PER_STEP, SqlResult, check_statement_failure, count_steps, sql_error,
+};
 
 use super::id_map::{IdMap, Summary};
 use super::storage::{
@@ -43,6 +45,7 @@ impl<T> WeakCache<T> {
             return Ok(value);
         }
         let created_value = create()?;
+        check_statement_failure()?;
         let mut values = lock_cache(&self.0);
         if let Some(value) = values.get(&hash).and_then(Weak::upgrade) {
             return Ok(value);

@@ -1,6 +1,6 @@
 //! The dependency graph of a catalog, which decides what a `DROP` removes or refuses.
 
-use celldb_sql_types::{Type, count_steps};
+use celldb_sql_types::{Type, count_infallible_steps};
 use serde::{Deserialize, Serialize};
 
 use super::{Bindings, Catalog, ColumnId, Object, ObjectKey, Oid, Relation, Table, ValueType};
@@ -68,7 +68,7 @@ impl Catalog {
             self.get_object(id).into_iter().chain(self.find_objects(ObjectKey::Referenced(id)));
         // A cancellation also fails the next check, which can report it.
         let dependencies =
-            objects.flat_map(Object::list_dependencies).inspect(|_| _ = count_steps(2));
+            objects.flat_map(Object::list_dependencies).inspect(|_| count_infallible_steps(2));
         dependencies.filter(|dependency| dependency.referenced.get_object_id() == id).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use celldb_sql_types::count_steps;
+use celldb_sql_types::count_infallible_steps;
 use rpds::RedBlackTreeSetSync;
 
 use super::{Catalog, Object, Oid, PublicationTarget, Relation, Sequence};
@@ -54,8 +54,7 @@ impl ObjectIndex {
     /// Replaces one version of the object `id` with another. It may yield.
     pub fn replace(&mut self, id: Oid, versions: [Option<&Object>; 2]) {
         const STEPS_PER_CHANGE: usize = 128;
-        // A cancellation also fails the next check, which can report it.
-        count_steps(STEPS_PER_CHANGE).ok();
+        count_infallible_steps(STEPS_PER_CHANGE);
         let [old_keys, new_keys] = versions.map(|object| object.map(list_keys).unwrap_or_default());
         for &key in old_keys.difference(&new_keys) {
             self.0.remove_mut(&(key, id));
@@ -122,8 +121,7 @@ pub(crate) fn count_object_steps<T>(objects: impl Iterator<Item = T>) -> impl It
     const STEPS_PER_OBJECT: usize = 16;
     objects.enumerate().map(|(index, object)| {
         if index >= UNCOUNTED_OBJECT_COUNT {
-            // A cancellation also fails the next check, which can report it.
-            count_steps(STEPS_PER_OBJECT).ok();
+            count_infallible_steps(STEPS_PER_OBJECT);
         }
         object
     })

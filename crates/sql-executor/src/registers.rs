@@ -4,7 +4,8 @@ use std::cell::RefCell;
 
 use celldb_sql_planner::plan::Slot;
 use celldb_sql_types::{
-    MAX_VALUE_BYTES, SqlError, SqlResult, Value, count_steps, fail_statement, sql_error,
+    MAX_VALUE_BYTES, SqlError, SqlResult, Value, count_infallible_steps, count_steps,
+    fail_statement, sql_error,
 };
 use rustc_hash::FxHashMap;
 
@@ -135,8 +136,9 @@ pub(crate) fn read_registers<'a>(
 
 #[inline]
 pub(crate) fn write_registers(registers: &mut [Value], targets: &[Register], row: &[Value]) {
-    // A cancellation also fails the next check, which can report it.
-    count_list_steps(targets.len()).ok();
+    if targets.len() > MAX_UNCOUNTED_LIST_LENGTH {
+        count_infallible_steps(targets.len() / 4);
+    }
     for (&target, value) in targets.iter().zip(row) {
         registers[target].assign(value);
     }
@@ -208,8 +210,11 @@ pub(crate) fn add_column(columns: &mut Vec<Register>, register: Register) -> usi
     })
 }
 
-/// Counts the work for `length` values or steps of one row. The row's own step covers a short list.
+/// The row's own step covers a list of this length.
+const MAX_UNCOUNTED_LIST_LENGTH: usize = 16;
+
+/// Counts the work for `length` values or steps of one row.
 #[inline(always)]
 pub(crate) fn count_list_steps(length: usize) -> SqlResult<()> {
-    if length > 16 { count_steps(length / 4) } else { Ok(()) }
+    if length > MAX_UNCOUNTED_LIST_LENGTH { count_steps(length / 4) } else { Ok(()) }
 }

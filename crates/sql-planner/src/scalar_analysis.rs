@@ -1,6 +1,6 @@
 //! Construction, traversal and analysis of expressions.
 
-use celldb_sql_types::{Type, Value, Volatility, count_steps};
+use celldb_sql_types::{Type, Value, Volatility, count_infallible_steps};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::plan::{Comparison, Conditions, Scalar, ScalarKind, Slot};
@@ -14,8 +14,7 @@ pub(crate) type Substitution = FxHashMap<Slot, Scalar>;
 /// Expands to the body of a function that passes each operand to `$visit`.
 macro_rules! visit_operands {
     ($kind:expr, $visit:ident, $iter:ident) => {{
-        // An error recurs at the next check.
-        count_steps(1).ok();
+        count_infallible_steps(1);
         match $kind {
             ScalarKind::Constant(_) | ScalarKind::Parameter(_) | ScalarKind::Slot(_) => {}
             ScalarKind::Not(operand)

@@ -6,7 +6,8 @@ use std::hash::{Hash, Hasher};
 use crate::codec::infer_type;
 use crate::context::get_enum;
 use crate::{
-    Context, Record, SqlError, SqlResult, Type, Value, count_steps, fail_statement, float,
+    Context, Record, SqlError, SqlResult, Type, Value, count_infallible_steps, fail_statement,
+    float,
 };
 
 /// Compares two values of `data_type`.
@@ -172,8 +173,7 @@ impl<'a> Comparator<'a> {
         let (Type::Enum(oid), Some(context)) = (types[0], self.context) else {
             return types[0].get_comparison_key(left).cmp(&types[1].get_comparison_key(right));
         };
-        // A cancellation also fails the next check, which can report it.
-        count_steps(4).ok();
+        count_infallible_steps(4);
         let [left_rank, right_rank] = [left, right].map(|label| {
             let rank = get_enum(context, oid).and_then(|definition| definition.get_rank(label));
             rank.map_err(|error| self.error = self.error.take().or(Some(error))).ok()

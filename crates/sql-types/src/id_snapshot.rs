@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::codec::binary::Reader;
 use crate::function::registry::Registry;
-use crate::{Implementation, SqlError, SqlResult, Type, Value, count_steps};
+use crate::{Implementation, SqlError, SqlResult, Type, Value, count_infallible_steps};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IdSnapshot {
@@ -29,7 +29,8 @@ impl IdSnapshot {
         let parse_parts = || {
             let (min_id, rest) = input.split_once(':')?;
             let (end_id, list) = rest.split_once(':')?;
-            let ids = list.split_terminator(',').map(|id| count_steps(1).ok().and(id.parse().ok()));
+            let ids = list.split_terminator(',').inspect(|_| count_infallible_steps(1));
+            let ids = ids.map(|id| id.parse().ok());
             Self::new(min_id.parse().ok()?, end_id.parse().ok()?, ids.collect::<Option<_>>()?)
         };
         parse_parts().ok_or_else(|| SqlError::invalid_input(Type::PgSnapshot, input))

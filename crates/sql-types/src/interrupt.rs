@@ -12,6 +12,7 @@ pub const BYTES_PER_STEP: usize = 32;
 
 static HANDLER: OnceLock<fn() -> SqlResult<()>> = OnceLock::new();
 static FAILURE_HANDLER: OnceLock<fn(SqlError)> = OnceLock::new();
+static FAILURE_CHECK: OnceLock<fn() -> SqlResult<()>> = OnceLock::new();
 
 thread_local! {
     static STEP_COUNT: Cell<usize> = const { Cell::new(0) };
@@ -22,14 +23,22 @@ pub fn set_interrupt_handler(handler: fn() -> SqlResult<()>) {
     HANDLER.get_or_init(|| handler);
 }
 
-/// Sets the function that [`fail_statement`] calls, unless the process already has one.
-pub fn set_failure_handler(handler: fn(SqlError)) {
+/// Sets the functions that [`fail_statement`] and [`check_statement_failure`] call, unless the process
+/// already has them.
+pub fn set_failure_handler(handler: fn(SqlError), check: fn() -> SqlResult<()>) {
     FAILURE_HANDLER.get_or_init(|| handler);
+    FAILURE_CHECK.get_or_init(|| check);
 }
 
 /// Gives `error` the effect of a cancellation, so that no caller ignores or caches it.
 pub fn fail_statement(error: &SqlError) {
     FAILURE_HANDLER.get().inspect(|handler| handler(error.clone()));
+}
+
+/// Returns the error with which the running statement will fail, even if its code has ignored that.
+/// Whatever it has computed since may be wrong, so each cache that outlives it calls this before it stores.
+pub fn check_statement_failure() -> SqlResult<()> {
+    FAILURE_CHECK.get().map_or(Ok(()), |check| check())
 }
 
 /// Restarts the count, so that a short computation that follows is never interrupted.
@@ -49,8 +58,21 @@ pub fn count_steps(step_count: usize) -> SqlResult<()> {
     check_interrupt()
 }
 
-/// Accounts for `compute`, which cannot fail, and runs it. If the interrupt handler has failed, the
-/// next [`count_steps`] calls it again. Otherwise, such work could consume every check of a statement.
+/// Like [`count_steps`], for work that cannot return an error. If the interrupt handler fails, the next
+/// [`count_steps`] calls it again. Otherwise, such work could consume every check of an endless loop.
+#[inline]
+pub fn count_infallible_steps(step_count: usize) {
+    let previous_total = STEP_COUNT.get();
+    let total = previous_total + step_count;
+    // After an error the count starts at `STEPS_PER_CHECK`, and the interval of this work stays the same.
+    if total / STEPS_PER_CHECK == previous_total / STEPS_PER_CHECK {
+        STEP_COUNT.set(total);
+    } else if check_interrupt().is_err() {
+        STEP_COUNT.set(STEPS_PER_CHECK);
+    }
+}
+
+/// Like [`count_infallible_steps`] before `compute`, during which other statements may restart the count.
 pub(crate) fn run_with_deferred_error<T>(step_count: usize, compute: impl FnOnce() -> T) -> T {
     let is_interrupted = count_steps(step_count).is_err();
     let output = compute();

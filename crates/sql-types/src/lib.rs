@@ -71,8 +71,8 @@ pub use function::{
 pub use id_snapshot::IdSnapshot;
 pub use inet::Inet;
 pub use interrupt::{
-    BYTES_PER_STEP, check_interrupt, count_steps, fail_statement, reset_step_count,
-    set_failure_handler, set_interrupt_handler,
+    BYTES_PER_STEP, check_interrupt, check_statement_failure, count_infallible_steps, count_steps,
+    fail_statement, reset_step_count, set_failure_handler, set_interrupt_handler,
 };
 pub use json::{Jsonb, JsonbDocument, assign_json_subscripts};
 pub use lsn::PgLsn;

@@ -10,7 +10,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_types::{
-    Context, Cost, SqlResult, Value, count_steps, drop_in_background, run_with_cost,
+    Context, Cost, SqlResult, Value, count_infallible_steps, count_steps, drop_in_background,
+    run_with_cost,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -306,8 +307,7 @@ impl TableWrites {
         let index = self.indexes.get(&table.get_index_id(path)).filter(|_| start < end)?;
         let entries = index.entries.range((Bound::Excluded(start), Bound::Excluded(end)));
         let mut entries = entries.filter_map(|(entry, numbers)| {
-            // A cancellation also fails the next call, which can report it.
-            count_steps(1).ok();
+            count_infallible_steps(1);
             let write = self.find_write(entry.get_row_id(), end_number)?;
             numbers.binary_search(&write.number).ok()?;
             Some((entry, write.new_row.as_ref()?))
@@ -327,7 +327,7 @@ impl TableWrites {
             self.byte_count -= entry.write.get_byte_count();
             self.undone_count += 1;
             // A cancelled statement still has to undo its writes.
-            count_steps(2).ok();
+            count_infallible_steps(2);
         }
         for check_number in self.late_indexes.values_mut() {
             check_number.take_if(|number| *number >= first_number);

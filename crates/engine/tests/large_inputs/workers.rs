@@ -8,8 +8,10 @@ use celldb_engine::follower::{Follower, QuerySettings, VersionSource};
 use celldb_engine::testing::MemoryLog;
 use celldb_engine::{Database, EngineOptions, block_on, find_job_database};
 use celldb_protocol::DatabaseId;
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::{
-    Numeric, SqlResult, SqlState, check_interrupt, count_steps, offload, sql_error,
+    Jsonb, Numeric, SqlResult, SqlState, check_interrupt, count_steps, fail_statement, offload,
+    sql_error,
 };
 use tokio::task::spawn_local;
 
@@ -116,6 +118,37 @@ fn step_after_long_arithmetic_reports_the_cancellation() {
             Ok(())
         });
         assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);
+    });
+}
+
+#[test]
+fn step_after_infallible_work_reports_the_cancellation() {
+    run_test(|fixture| {
+        let document = Jsonb::parse(&format!("[{}0]", "0,".repeat(5000))).unwrap();
+        let session = open_session(&fixture.database);
+        session.cancel(sql_error!(QUERY_CANCELED, "statement timeout"));
+        let result = session.run_preemptible(|| {
+            assert_eq!(document.to_string().len(), 3 * 5001);
+            assert!(count_steps(1).is_err());
+            Ok(())
+        });
+        assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);
+    });
+}
+
+#[test]
+fn plan_of_a_failed_statement_is_not_cached() {
+    run_test(|fixture| {
+        let (session, plans) = (open_session(&fixture.database), PlanCache::new(1 << 20));
+        let catalog = Arc::default();
+        let result = session.run_preemptible(|| {
+            fail_statement(&sql_error!(QUERY_CANCELED, "statement timeout"));
+            plans.prepare("SELECT 1", &[], &catalog)
+        });
+        assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);
+        assert_eq!(plans.get_byte_count(), 0);
+        session.run_preemptible(|| plans.prepare("SELECT 1", &[], &catalog)).unwrap();
+        assert_ne!(plans.get_byte_count(), 0);
     });
 }
 

@@ -6,7 +6,7 @@ use celldb_postgres_wire::Format;
 use celldb_protocol::session::Phase;
 use celldb_sql_executor::{Plan, is_data_statement};
 use celldb_sql_parser::{ParsedStatement, parse_statements};
-use celldb_sql_types::{SqlError, SqlResult, Value, count_steps, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Value, count_infallible_steps, sql_error};
 
 use super::Session;
 use super::commit::{Completion, Position};
@@ -121,7 +121,7 @@ fn split_commands<'a>(text: &'a str) -> SqlResult<Vec<(Command, &'a str)>> {
     }
     let convert = |parsed: ParsedStatement<'a>| {
         // An error fails the caller's `run_preemptible`, once all trees have been freed.
-        count_steps(parsed.text.len()).ok();
+        count_infallible_steps(parsed.text.len());
         (Command::from_statement(parsed.statement), parsed.text)
     };
     Ok(statements.into_iter().map(convert).collect())

@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use celldb_sql_catalog::{BoundValue, Catalog, Oid, PartitionBound, Table};
 use celldb_sql_parser::ast::PartitionStrategy;
 use celldb_sql_types::{
-    Context, SqlResult, Type, Value, compare_for_sort, compare_values, count_steps,
+    Context, SqlResult, Type, Value, compare_for_sort, compare_values, count_infallible_steps,
+    count_steps,
 };
 
 use super::hash::hash_key;
@@ -85,8 +86,7 @@ impl PartitionMap {
         }
         let data_type = map.types[0];
         map.values.sort_by(|(left, _), (right, _)| {
-            // A cancellation also fails the next check, which can report it.
-            count_steps(1).ok();
+            count_infallible_steps(1);
             compare_for_sort(left, right, data_type, context)
         });
         map.remainders.sort_unstable();

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use celldb_sql_catalog::{Catalog, ColumnId, Item, Object, Oid, get_row_type_oid};
-use celldb_sql_types::count_steps;
+use celldb_sql_types::count_infallible_steps;
 
 use super::columns::get_defaults;
 use super::definition::{define_relation, get_row_oid};
@@ -29,8 +29,7 @@ struct Dependency {
 
 /// `defaults` are the rows of `pg_attrdef`.
 fn find_address(item: Item, defaults: &[Item], catalog: &Catalog) -> Option<Address> {
-    // A cancellation also fails the next check, which can report it.
-    count_steps(2).ok();
+    count_infallible_steps(2);
     match item {
         Item::Object(id) if let Object::Composite(_) = catalog.get_object(id)? => {
             Some((PG_TYPE_OID, get_row_type_oid(id), 0))

@@ -5,7 +5,7 @@ use celldb_sql_catalog::{
     get_row_type_oid,
 };
 use celldb_sql_parser::ast::{ObjectClass, Privileges, RoleAttribute, SecurityOption};
-use celldb_sql_types::{SqlResult, Timestamp, Value, count_steps, sql_error};
+use celldb_sql_types::{SqlResult, Timestamp, Value, count_infallible_steps, sql_error};
 
 use super::SystemRelation;
 use super::definition::{define_relation, get_row_oid};
@@ -198,8 +198,7 @@ fn list_grants(catalog: &Catalog, class: ObjectClass, by_column: bool) -> Vec<Gr
             let mut acl = security.get_acl(class);
             let column_acl = column.and_then(|(id, _)| security.column_acls.get(&id));
             acl.add_items(column_acl.into_iter().flat_map(Acl::get_items).copied());
-            // A cancellation also fails the next check, which can report it.
-            count_steps(4 * acl.get_items().len()).ok();
+            count_infallible_steps(4 * acl.get_items().len());
             let mask = if by_column { Privileges::COLUMN } else { class.get_privileges() };
             let items = acl.get_items().iter();
             for item in

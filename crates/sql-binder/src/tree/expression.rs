@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use celldb_sql_catalog::{ColumnId, Oid, ResultColumn, Table, TypeDescriptor};
 use celldb_sql_parser::ast::Position;
-use celldb_sql_types::{NO_TYPMOD, Type, Value, count_steps};
+use celldb_sql_types::{NO_TYPMOD, Type, Value, count_infallible_steps};
 
 use super::{Aggregate, Frame, FrameBound, FrameOffset, Query, SourceId, Window};
 use crate::routine::Callee;
@@ -23,7 +23,7 @@ pub struct Expr {
 impl Clone for Expr {
     /// May yield, like [`Expr::get_operands`].
     fn clone(&self) -> Self {
-        count_steps(1).ok();
+        count_infallible_steps(1);
         Self { kind: self.kind.clone(), ..*self }
     }
 }
@@ -334,8 +334,7 @@ impl Expr {
     /// Returns the direct operands, without the expressions inside [`Expr::get_query`].
     /// May yield, so that every pass over a large tree does.
     pub fn get_operands(&self) -> Vec<&Expr> {
-        // An error recurs at the next check.
-        count_steps(1).ok();
+        count_infallible_steps(1);
         list_operands!(&self.kind, iter)
     }
 

@@ -223,8 +223,7 @@ impl SchemaEditor<'_> {
     pub(super) fn log_definition(&self, definition: &Definition, previous: &Catalog) {
         const MAX_LOGGED_OBJECT_COUNT: usize = 20;
         let describe = |id| {
-            // A cancellation also fails the next check, which can report it.
-            celldb_sql_types::count_steps(16).ok();
+            celldb_sql_types::count_infallible_steps(16);
             let (old, new) = (previous.get_object(id), self.catalog.get_object(id));
             let catalog = if new.is_some() { &*self.catalog } else { previous };
             let id = match new.or(old).filter(|_| old != new)? {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_sql_binder::TableLockMode;
 use celldb_sql_catalog::{Catalog, Composite, Dependency, Item, Object, Oid, Relation, Table};
 use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
-use celldb_sql_types::{SqlError, SqlResult, Type, count_steps, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, count_infallible_steps, count_steps, sql_error};
 use celldb_transaction::SchemaChange;
 
 use super::{SchemaEditor, create_wrong_kind_error};
@@ -69,8 +69,7 @@ impl SchemaEditor<'_> {
         let all_items = find_dependents(&self.catalog, &items, |_| true);
         let automatic_items = find_dependents(&self.catalog, &items, |edge| edge.is_automatic);
         let describe = |item: &Item| {
-            // A cancellation also fails the next check, which can report it.
-            count_steps(8).ok();
+            count_infallible_steps(8);
             self.describe_item(*item)
         };
         let cascaded_items: Vec<_> = all_items.difference(&automatic_items).map(describe).collect();
@@ -236,8 +235,7 @@ pub(super) fn find_dependents(
                 dependents.entry(edge.referenced).or_default().push(edge.dependent);
             }
         }
-        // A cancellation also fails the next check, which can report it.
-        count_steps(2).ok();
+        count_infallible_steps(2);
         pending_items.extend(dependents.remove(&item).unwrap_or_default());
     }
     found_items

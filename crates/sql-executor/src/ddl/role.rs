@@ -9,7 +9,9 @@ use celldb_sql_parser::ast::{
     AccessCommand, MembershipChange, Password, RoleAttribute, RoleName, RoleOption, SettingChange,
 };
 use celldb_sql_parser::lexer::truncate_identifier;
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, parse_text, sql_error};
+use celldb_sql_types::{
+    SqlError, SqlResult, Type, Value, count_infallible_steps, parse_text, sql_error,
+};
 
 use super::SchemaEditor;
 
@@ -360,8 +362,7 @@ impl SchemaEditor<'_> {
         let (catalog, mut uses) = (&self.catalog, Vec::new());
         for security in catalog.list_securities() {
             let mut acls = security.acl.iter().chain(security.column_acls.values());
-            // A cancellation also fails the next check, which can report it.
-            count_steps(acls.clone().map(|acl| acl.get_items().len() / 8).sum()).ok();
+            count_infallible_steps(acls.clone().map(|acl| acl.get_items().len() / 8).sum());
             if security.owner_id == id {
                 uses.push(format!("owner of {}", catalog.describe_object(security.object_id)));
             } else if acls.any(|acl| acl.mentions_role(id)) {

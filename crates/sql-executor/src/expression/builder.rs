@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::routine::{Routine, internal};
 use celldb_sql_planner::plan::{Callee, Comparison, Scalar, ScalarKind, Subplan, SubplanKind};
-use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility, count_steps};
+use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility, count_infallible_steps};
 
 use super::program::{Arithmetic, ArithmeticOperator, REJECT, Step, Test};
 use super::{Evaluation, Program};
@@ -146,8 +146,7 @@ impl<'a> ProgramBuilder<'a> {
 
     /// Computes `scalar`, which must not read `target`, into `target`.
     pub fn add_assignment(&mut self, scalar: &Scalar, target: Register) {
-        // A cancellation also fails the next call, which can report it.
-        count_steps(1).ok();
+        count_infallible_steps(1);
         let step = match &scalar.kind {
             ScalarKind::Constant(value) => return self.add_load(value.copy(), target),
             ScalarKind::Slot(slot) if slot.get_index() == target => return,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::parse_statements;
-use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, Type};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, Type, check_statement_failure};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Plan, PlanSource};
@@ -161,6 +161,7 @@ impl Plan {
                     binder.bindings = self.enum_literals.clone().unwrap_or_default();
                     binder.bind_statement(statement)
                 })?;
+                check_statement_failure()?;
                 self.recording.get_or_init(|| Box::new(recording))
             }
         })

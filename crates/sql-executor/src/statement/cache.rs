@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use celldb_quota::STEP_BYTES;
 use celldb_sql_catalog::Catalog;
-use celldb_sql_types::drop_in_background;
+use celldb_sql_types::{check_statement_failure, drop_in_background};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(super) use self::variant_charge::VariantCharge;
@@ -149,11 +149,18 @@ impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<K
             return generations.evicted_in_use.get(&(catalog_hash, key))?.upgrade_entry();
         };
         drop(generations);
-        self.insert(catalog_hash, key, Arc::clone(&entry));
+        self.add_to_young_generation(catalog_hash, key, Arc::clone(&entry));
         Some(entry)
     }
 
+    /// Does nothing if the running statement has failed, because that may have changed `entry`.
     pub fn insert(&self, catalog_hash: u128, key: Key, entry: Arc<Entry>) {
+        if check_statement_failure().is_ok() {
+            self.add_to_young_generation(catalog_hash, key, entry);
+        }
+    }
+
+    fn add_to_young_generation(&self, catalog_hash: u128, key: Key, entry: Arc<Entry>) {
         let (entry, capacity_bytes) = (CachedEntry(entry), self.usage.generation_capacity_bytes);
         let (estimated_bytes, excess_bytes) = (entry.0.estimate_bytes(), entry.get_excess_bytes());
         // One bulk statement must not evict the plans of every tenant. A short statement on thousands of

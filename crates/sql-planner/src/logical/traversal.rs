@@ -1,6 +1,6 @@
 //! Traversal of the operators, expressions and slots of a tree.
 
-use celldb_sql_types::count_steps;
+use celldb_sql_types::count_infallible_steps;
 
 use super::{Logical, Operator};
 use crate::plan::{
@@ -200,8 +200,7 @@ impl Operator {
 
 impl Logical {
     pub fn visit_operators<'a>(&'a self, visit: &mut dyn FnMut(&'a Operator)) {
-        // An error recurs at the next check.
-        count_steps(1).ok();
+        count_infallible_steps(1);
         visit(&self.operator);
         self.inputs.iter().for_each(|input| input.visit_operators(visit));
     }

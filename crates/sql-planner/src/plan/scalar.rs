@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 pub use celldb_sql_binder::routine::Callee;
 pub use celldb_sql_binder::tree::Comparison;
-use celldb_sql_types::{Type, Value, Volatility, count_steps};
+use celldb_sql_types::{Type, Value, Volatility, count_infallible_steps};
 
 use super::Slot;
 
@@ -18,8 +18,7 @@ pub struct Scalar {
 impl Clone for Scalar {
     /// It may yield.
     fn clone(&self) -> Self {
-        // A cancellation also fails the next check, which can report it.
-        count_steps(1).ok();
+        count_infallible_steps(1);
         let kind = match &self.kind {
             ScalarKind::Constant(value) => ScalarKind::Constant(value.copy()),
             kind => kind.clone(),

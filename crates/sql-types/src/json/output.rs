@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter, Write};
 
 use super::Jsonb;
-use crate::interrupt::count_steps;
+use crate::interrupt::count_infallible_steps;
 use crate::{MAX_VALUE_BYTES, SqlResult, check_value_size};
 
 /// Displays a string as a JSON string.
@@ -60,8 +60,8 @@ impl Jsonb {
     }
 
     fn write(&self, formatter: &mut Formatter<'_>, depth: usize) -> fmt::Result {
-        // `to_string` panics on an error. The next check of the statement reports it again.
-        count_steps(1).ok();
+        // `to_string` panics on an error.
+        count_infallible_steps(1);
         match self {
             Self::Null => formatter.write_str("null"),
             Self::String(text) => Quoted(text).fmt(formatter),

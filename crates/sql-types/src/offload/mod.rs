@@ -11,7 +11,7 @@ use std::sync::{OnceLock, mpsc};
 
 pub use self::context::ContextSnapshot;
 pub use self::cost::Cost;
-use crate::{Context, SqlError, SqlResult, Value, count_steps};
+use crate::{Context, SqlError, SqlResult, Value, count_infallible_steps};
 
 const MAX_SMALL_BYTES: usize = 64;
 
@@ -133,9 +133,9 @@ impl Value {
             }
             _ => {
                 if !source.is_small() {
-                    // An error recurs at the next check.
-                    count_steps(Cost::of_copies(std::slice::from_ref(source)).get_step_count())
-                        .ok();
+                    count_infallible_steps(
+                        Cost::of_copies(std::slice::from_ref(source)).get_step_count(),
+                    );
                 }
                 self.discard_long_array();
                 *self = source.copy();

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use celldb_sql_types::{SqlResult, count_steps};
+use celldb_sql_types::{SqlResult, count_infallible_steps};
 
 use super::Transaction;
 use super::capture::CaptureMark;
@@ -79,7 +79,7 @@ impl Transaction {
             let writes = writes.borrow();
             for write in writes.list_writes_from(first_number) {
                 // A cancelled statement still has to record its reads.
-                count_steps(2).ok();
+                count_infallible_steps(2);
                 let Some(new_row) = &write.new_row else { continue };
                 reads.probed_table_ids.insert(writes.table.id);
                 reads.add_probed_row(&writes.table, new_row, versions);
