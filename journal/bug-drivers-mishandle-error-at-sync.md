@@ -20,6 +20,15 @@ three drivers, so it is exempt.
 
 **Cost.** Every other client loses its connection at such a conflict, as `conflict_at_sync_ends_connection.py` shows.
 
+**No narrower rule is safe.** psycopg 3.3.11 with libpq 18 still has the defect, also against PostgreSQL 15. After a deferred constraint had failed the Sync of one `executemany(returning=True)`, the next four such calls all raised errors, and all four rows were committed. A retry loop would pay each of them again.
+
+| Rule considered | Why not |
+|---|---|
+| End only psycopg's connection | It sends Parse, Bind, Describe, Execute and Flush through libpq, like any other user of its pipeline mode |
+| Send the error, and end the connection if the next request looks confused | That request is an ordinary pipeline |
+| Run the transaction again at the Sync | The client has its rows, and a new run returns other ids |
+| Let the transaction win once it has been flushed | The other writer would wait for this client, or fail in its place. A payment that the server repeats today would then depend on an idle connection |
+
 **Open.** pg-cursor never settles the promise of a failed commit; only the client's `error` event reports it. A
 `break` out of a postgres.js cursor does not wait for the Sync, so it hides a failed commit. No reply avoids either.
 

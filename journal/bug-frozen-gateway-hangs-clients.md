@@ -16,4 +16,8 @@ A second attempt found a way that needs neither privileges nor another process. 
 
 It was not adopted. Sessions must survive a pause of 20 s, which the independent history check tests, and P3 needs them ended after about 27 s. That leaves a refresh every 2 s or so: 30% of a core for 20,000 idle connections, and little margin on either side.
 
+A third attempt gave the gateway a watchdog of its own, which need not kill it. A child process that is cloned with `CLONE_FILES` shares the sockets, and can reset the clients' connections with `connect(AF_UNSPEC)` once a shared counter stands still. In a prototype with a period of 2 s, the client of a stopped server got its reset after 3.5 s. When the whole process group was stopped, the client still hung after 15 s.
+
+It was not adopted. A paused container or a frozen zone stops the child too, so it would pass `frozen_zone_hangs_clients.py` only because that script does not know the child's process id. A shared table also keeps the listener and the data directory's lock open after the gateway has died, until the child ends. Making `celldb dev` kill a paused gateway would change no deployment. The shipped unit has the watchdog already, and only the kernel is left when that is frozen too.
+
 **Test.** The case `frozen and supervised` in `tests/drivers/check_timeouts.py`, and `reports_no_progress_while_one_event_loop_is_stalled` in `celldb-transport`.

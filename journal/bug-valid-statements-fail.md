@@ -21,7 +21,7 @@
 
 **What was wrong at first.** An independent tester (a model) found two regressions before a release. `current_setting(name, true)` and `to_regtype` raised 0A000, although programs use them to probe for a feature, so they return null again. And a cast of a domain's array to its base type left no trace, so a literal beside it was still rounded. `probes_for_missing_features_return_null` and `cast_of_a_domain_array_ends_the_rounding_of_literals` show them.
 
-**Open.** PostgreSQL sends a notice at once, and celldb when its statement ends. A statement can run again after a conflict or a takeover, and a client would then get its notices twice, or from a discarded run. Forbidding that after the first notice would turn statements that succeed into 40001. `late_notice.py` shows the difference.
+**Open.** PostgreSQL sends a notice at once, and celldb when its statement ends. A statement can run again after a conflict or a takeover, and a client would then get its notices twice, or from a discarded run. Forbidding that after the first notice would turn statements that succeed into 40001. Suppressing the notices that a repetition has in common with the first run is not enough: one that reports an id or a balance differs, and the client would have both. A notice could leave early only from a run that can never be repeated. Outside a block there is none, because a takeover repeats it, and inside one a statement still runs again after another session's DDL. `late_notice.py` shows the difference.
 
 These valid constructs of PostgreSQL's regression tests still fail with another code than 0A000: a call written as a column (`t.count`), `SFUNC = f(arguments)`, the types of `information_schema`, `tid[]`, `ctid` of a system table, the casts between `oidvector` and `regtype[]` and from `numeric` to `pg_lsn`, a whole row as a partition key, `pg_get_viewdef(oid, integer)` and the unit `millenniums`.
 

@@ -166,4 +166,4 @@ A refusal after 0.5 s fixes their rate at twice the number of waiting connection
 
 So both cannot hold while the owner's thread answers each refusal, and the budget stays. Refusing in the gateway remains untried.
 
-An independent tester (a model) found that the budget also delayed requests that are never refused: `BEGIN; SET LOCAL statement_timeout = 700`, a `SET`, a ping and an empty `COMMIT` waited 4-5 s. They now go first (`only_statements_that_need_no_database_have_priority`). A queued request that is cancelled still gets 53000 instead of 57014.
+An independent tester (a model) found that the budget also delayed requests that are never refused: `BEGIN; SET LOCAL statement_timeout = 700`, a `SET`, a ping and an empty `COMMIT` waited 4-5 s. They now go first (`only_statements_that_need_no_database_have_priority`). A queued request that was cancelled [got 53000](bug-cancelled-request-gets-overload-error.md) instead of 57014.

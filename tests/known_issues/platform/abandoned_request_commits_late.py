@@ -3,6 +3,9 @@
 The client has meanwhile found no payment through another gateway, and has paid again. The request
 sleeps before it writes, so that the outcome does not depend on which the owner gets first: the
 request, or the end of its session. --control sends no request to the paused gateway.
+
+As many clients reach the running gateway through a stalled relay. That gateway gets their requests
+and closes together, exactly as it gets those of last_commit_is_dropped.py.
 """
 
 import signal
@@ -10,8 +13,10 @@ import time
 
 import psycopg
 from harness import IS_CONTROL, Client, Region, run_script, wait_until
+from relay import Relay
 
-ACCOUNT_COUNT = 5
+CLIENTS_PER_PATH = 5
+ACCOUNT_COUNT = 2 * CLIENTS_PER_PATH
 PAYMENT = "UPDATE accounts SET balance = balance - 10 WHERE id = {}"
 ABANDONED_SESSIONS = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'abandoned'"
 
@@ -30,8 +35,14 @@ def main():
         other.execute(f"INSERT INTO accounts SELECT generate_series(0, {ACCOUNT_COUNT - 1}), 100")
         clients = [
             connect_to_gateway(region, url, paused_gateway, application_name="abandoned")
-            for _ in range(ACCOUNT_COUNT)
+            for _ in range(CLIENTS_PER_PATH)
         ]
+        relay = Relay(region.nodes[other_gateway]["address"])
+        relay_url = psycopg.conninfo.make_conninfo(url, host="127.0.0.1", port=relay.port)
+        clients += [
+            Client(relay_url, application_name="abandoned") for _ in range(CLIENTS_PER_PATH)
+        ]
+        relay.is_forwarding.clear()
         region.signal_node(paused_gateway, signal.SIGSTOP)
         try:
             for index, client in enumerate(clients):
@@ -44,6 +55,7 @@ def main():
                 other.execute(PAYMENT.format(index) + " AND balance = 100")
         finally:
             region.signal_node(paused_gateway, signal.SIGCONT)
+            relay.is_forwarding.set()
         time.sleep(3)
         wait_until(
             lambda: other.get_value(ABANDONED_SESSIONS) == "0", 60, "the end of the sessions"

@@ -4,14 +4,21 @@
 //! statements of bounded cost, and other statements that may release a lock for as long as they do.
 //! One for all requests of a holder would let it avoid admission.
 
+use std::collections::BTreeSet;
+
+use celldb_sql_catalog::{Catalog, Object, Oid, StoredQuery};
+use celldb_sql_parser::ast::ReferentialAction;
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use rustc_hash::FxHashSet;
 
 use super::Session;
 
 const MAX_TEXT_BYTES: usize = 1 << 10;
-/// Bounds the search through a statement and the bodies of its functions.
+/// Bounds an [`UnlockSearch`].
 const MAX_SEARCHED_BYTES: usize = 64 << 10;
+/// What each object that the search reaches counts toward that.
+const BYTES_PER_OBJECT: usize = 16;
+const WRITE_KEYWORDS: [&str; 6] = ["copy", "delete", "insert", "merge", "truncate", "update"];
 const UNLOCK_FUNCTIONS: [&str; 3] =
     ["pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"];
 /// The other words that may precede a parenthesis: those with which libraries derive a key.
@@ -41,32 +48,110 @@ impl Session {
                 || (self.may_release_lock(text) && engine.add_unlock_attempt(self.sequence)));
     }
 
-    /// Returns whether `text`, or a function that it names, has a call of an unlock function.
+    /// Returns whether `text`, or code that it can reach, has a call of an unlock function.
     fn may_release_lock(&self, text: &str) -> bool {
-        let catalog = self.attachment.engine.find_loaded_catalog();
-        let functions = Vec::from_iter(catalog.iter().flat_map(|catalog| catalog.get_functions()));
-        let (mut texts, mut is_visited) = (vec![text], vec![false; functions.len()]);
-        let mut remaining_bytes = MAX_SEARCHED_BYTES;
-        while let Some(text) = texts.pop() {
-            let Some(byte_count) = remaining_bytes.checked_sub(text.len() + functions.len()) else {
-                return false;
+        let catalog = self.attachment.engine.find_loaded_catalog().unwrap_or_default();
+        let mut search = UnlockSearch {
+            catalog: &catalog,
+            pending_texts: vec![text],
+            pending_objects: Vec::new(),
+            visited_objects: FxHashSet::default(),
+            remaining_bytes: MAX_SEARCHED_BYTES,
+        };
+        search.find_unlock_call().is_some()
+    }
+}
+
+/// A search through a statement, and through the functions, views, policies and triggers that it can
+/// reach. Its methods return `None` once it has exceeded [`MAX_SEARCHED_BYTES`].
+struct UnlockSearch<'a> {
+    catalog: &'a Catalog,
+    pending_texts: Vec<&'a str>,
+    /// Each with whether the text that reaches it may write.
+    pending_objects: Vec<(Oid, bool)>,
+    visited_objects: FxHashSet<(Oid, bool)>,
+    remaining_bytes: usize,
+}
+
+impl<'a> UnlockSearch<'a> {
+    fn find_unlock_call(&mut self) -> Option<()> {
+        loop {
+            // A call in a function is found before the tables around it exhaust the budget.
+            let Some(text) = self.pending_texts.pop() else {
+                let (id, may_write) = self.pending_objects.pop()?;
+                self.visit_object(self.catalog.get_object(id)?, may_write)?;
+                continue;
             };
-            remaining_bytes = byte_count;
-            let text = text.to_ascii_lowercase();
-            let words =
-                text.split(|character: char| !character.is_alphanumeric() && character != '_');
-            let words = FxHashSet::from_iter(words);
+            self.charge_bytes(text.len())?;
+            let lowercase_text = text.to_ascii_lowercase();
+            let words = BTreeSet::from_iter([text, &lowercase_text].into_iter().flat_map(|text| {
+                text.split(|character: char| !character.is_alphanumeric() && character != '_')
+            }));
             if UNLOCK_FUNCTIONS.iter().any(|name| words.contains(name)) {
-                return true;
+                return Some(());
             }
-            for (function, is_visited) in functions.iter().zip(&mut is_visited) {
-                if !*is_visited && words.contains(&*function.name.to_ascii_lowercase()) {
-                    *is_visited = true;
-                    texts.push(&function.body.text);
-                }
+            let may_write = WRITE_KEYWORDS.iter().any(|keyword| words.contains(keyword));
+            let catalog = self.catalog;
+            for object in words.iter().flat_map(|word| catalog.find_named_objects(word)) {
+                self.add_object(object.get_id(), may_write)?;
             }
         }
-        false
+    }
+
+    fn add_object(&mut self, id: Oid, may_write: bool) -> Option<()> {
+        let Some(object) = self.catalog.get_object(id) else { return Some(()) };
+        if !self.visited_objects.insert((id, may_write && object.as_table().is_some())) {
+            return self.charge_bytes(1);
+        }
+        match object {
+            Object::Function(function) => self.pending_texts.push(&function.body.text),
+            _ => self.pending_objects.push((id, may_write)),
+        }
+        self.charge_bytes(BYTES_PER_OBJECT)
+    }
+
+    fn visit_object(&mut self, object: &'a Object, may_write: bool) -> Option<()> {
+        match object {
+            Object::View(view) => self.add_query(&view.query),
+            Object::Table(table) => {
+                for policy in self.catalog.list_table_policies(table.id) {
+                    let mut queries = policy.filter.iter().chain(&policy.check);
+                    queries.try_for_each(|query| self.add_query(query))?;
+                }
+                if may_write { self.add_triggers(table.id) } else { Some(()) }
+            }
+            _ => Some(()),
+        }
+    }
+
+    /// The names in the text of a stored query may no longer be current.
+    fn add_query(&mut self, query: &'a StoredQuery) -> Option<()> {
+        self.pending_texts.push(&query.text);
+        let mut items = query.bindings.dependencies.iter();
+        items.try_for_each(|item| self.add_object(item.get_object_id(), false))
+    }
+
+    /// Adds the triggers that a write of `table_id` can fire, also through partitions and foreign keys.
+    fn add_triggers(&mut self, table_id: Oid) -> Option<()> {
+        let catalog = self.catalog;
+        for (table, key) in catalog.get_referencing_keys(table_id) {
+            let is_passive = |action| {
+                matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict)
+            };
+            if !(is_passive(key.on_delete) && is_passive(key.on_update)) {
+                self.add_object(table.id, true)?;
+            }
+        }
+        for trigger in catalog.list_table_triggers(table_id) {
+            self.pending_texts.extend(trigger.condition.as_ref().map(|body| body.text.as_str()));
+            self.add_object(trigger.function_id, false)?;
+        }
+        catalog.list_partitions(table_id).try_for_each(|table| self.add_object(table.id, true))
+    }
+
+    fn charge_bytes(&mut self, byte_count: usize) -> Option<()> {
+        self.remaining_bytes = self.remaining_bytes.checked_sub(byte_count)?;
+        Some(())
     }
 }
 

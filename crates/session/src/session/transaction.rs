@@ -268,10 +268,10 @@ impl TransactionBlock {
         self.check_not_lost()?;
         if self.is_releasing_locks {
             self.is_unadmitted |= !self.has_snapshot;
-        } else if let Some(error) = &self.refusal {
-            return Err(error.clone());
-        } else if self.is_unadmitted {
-            return Err(create_overload_error());
+        } else if self.refusal.is_some() || self.is_unadmitted {
+            // A refusal invites a retry, which a client that has cancelled does not want.
+            self.engine.check_interrupt()?;
+            return Err(self.refusal.clone().unwrap_or_else(create_overload_error));
         }
         if let Some(timeout) = self.database_lock_timeout
             && !self.has_snapshot

@@ -479,6 +479,27 @@ fn a_holder_of_advisory_locks_waits_for_its_owner_while_no_gateway_hears_a_compu
     }
 }
 
+/// The owner still has the lock, but the gateway cannot tell that no other node has granted it.
+#[test]
+fn known_issue_pause_of_all_compute_nodes_ends_a_holder_of_advisory_locks() {
+    for (pause_seconds, is_peer_down) in [(35, false), (8, true)] {
+        run_scenario(async |cell| {
+            let mut holder = Client::connect(&cell, 0).await;
+            holder.query("SELECT pg_advisory_lock(1)").await;
+            cell.network.set_cut(GATEWAYS[1], GATEWAYS[0], is_peer_down);
+            sleep_millis(1000).await;
+            for node in COMPUTE_NODES {
+                for gateway in GATEWAYS {
+                    cell.network.delay_messages(node, gateway, Duration::from_secs(pause_seconds));
+                }
+            }
+            sleep_millis(pause_seconds * 1000).await;
+            assert_eq!(holder.count_unread_replies(), 1);
+            assert_eq!(holder.receive().await, "FATAL 08006");
+        });
+    }
+}
+
 /// The other zones may hand the locks to another session after the zone timeout.
 #[test]
 fn an_isolated_gateway_tells_holders_of_advisory_locks_before_the_failure_timeout() {

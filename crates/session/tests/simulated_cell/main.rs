@@ -7,6 +7,7 @@ mod client;
 mod concurrency;
 mod copy;
 mod counters;
+mod crashed_requests;
 mod database_settings;
 mod deallocations;
 mod effects;
