@@ -9,6 +9,7 @@ import checker
 from feature_schema import INITIAL_ELEMENT, SCAN_KEY_COUNT, get_visible_remainder
 from feed import Commit, Stream
 from history import (
+    APPEND_KINDS,
     INTERRUPTED_CALL_SQLSTATE,
     SCHEMA_KEY,
     History,
@@ -39,15 +40,46 @@ def list_migrations(
     return [migration for migration in migrations if migration.steps[0].kind in kinds]
 
 
-def get_last_element(writers: dict[str, Transaction], scan: Step, *kinds: StepKind) -> str:
-    """Returns the element of the last migration of `kinds` that `scan` has seen."""
-    migrations = list_migrations(writers, scan.lists.get(SCHEMA_KEY, ""), *kinds)
-    return migrations[-1].steps[0].element if migrations else INITIAL_ELEMENT
+@dataclass
+class Scan:
+    """A range scan or a cursor."""
+
+    step: Step
+    transaction: Transaction
+    writers: dict[str, Transaction]
+    final_schema_items: str
+
+    def may_use_newer_definitions(self) -> bool:
+        """After a lock and a conflict, docs/transactions.md permits them until the COMMIT fails."""
+        steps = self.transaction.steps
+        earlier_kinds = {step.kind for step in steps[: steps.index(self.step)]}
+        return (
+            not self.transaction.is_read_committed
+            and self.transaction.outcome != "committed"
+            and not earlier_kinds.isdisjoint(["lock", *APPEND_KINDS])
+        )
+
+    def list_permitted_elements(self, *kinds: StepKind) -> list[str]:
+        """Returns the elements of the migrations of `kinds` whose definition the scan may use."""
+        seen_count = len(list_migrations(self.writers, self.step.lists.get(SCHEMA_KEY, ""), *kinds))
+        migrations = list_migrations(self.writers, self.final_schema_items, *kinds)
+        elements = [INITIAL_ELEMENT, *(migration.steps[0].element for migration in migrations)]
+        return elements[seen_count : None if self.may_use_newer_definitions() else seen_count + 1]
+
+    def has_keys_of_policy(self, policy_element: str) -> bool:
+        keys = range(self.step.key, self.step.key + SCAN_KEY_COUNT)
+        remainder = get_visible_remainder(policy_element)
+        expected = [SCHEMA_KEY, *(key for key in keys if key % 2 == 0 or key % 6 == remainder)]
+        actual = [row.key for row in self.step.rows]
+        return actual == (expected if self.step.is_complete else expected[: len(actual)])
 
 
-def iterate_scans(history: History) -> Iterator[tuple[Transaction, Step]]:
+def iterate_scans(history: FeatureHistory) -> Iterator[Scan]:
+    writers = history.get_writers()
     for transaction in history.transactions:
-        yield from ((transaction, step) for step in transaction.steps if step.kind in SCAN_KINDS)
+        for step in transaction.steps:
+            if step.kind in SCAN_KINDS:
+                yield Scan(step, transaction, writers, history.final_lists[SCHEMA_KEY])
 
 
 def check_scanned_keys(history: FeatureHistory) -> Iterator[str]:
@@ -55,24 +87,21 @@ def check_scanned_keys(history: FeatureHistory) -> Iterator[str]:
 
     That also holds while rows move between partitions, and while partitions are replaced.
     """
-    writers = history.get_writers()
-    for transaction, scan in iterate_scans(history):
-        remainder = get_visible_remainder(get_last_element(writers, scan, "replace_policy"))
-        keys = range(scan.key, scan.key + SCAN_KEY_COUNT)
-        expected = [SCHEMA_KEY, *(key for key in keys if key % 2 == 0 or key % 6 == remainder)]
-        actual = [row.key for row in scan.rows]
-        if actual != (expected if scan.is_complete else expected[: len(actual)]):
-            yield f"expected keys {expected}, and got {actual} in {scan.element}: {transaction}"
+    for scan in iterate_scans(history):
+        policies = scan.list_permitted_elements("replace_policy")
+        if not any(scan.has_keys_of_policy(policy) for policy in policies):
+            keys = [row.key for row in scan.step.rows]
+            yield f"{scan.step.element} has keys {keys} under {policies}: {scan.transaction}"
 
 
 def check_definitions(history: FeatureHistory) -> Iterator[str]:
     """A query or a cursor uses the column and the function of the migrations whose rows it sees."""
-    writers = history.get_writers()
-    for transaction, scan in iterate_scans(history):
-        marker = get_last_element(writers, scan, "replace_column", "rewrite_column")
-        version = get_last_element(writers, scan, "replace_function")
-        if any((row.marker, row.version) != (marker, version) for row in scan.rows):
-            yield f"expected marker {marker} and version {version} in {scan.element}: {transaction}"
+    for scan in iterate_scans(history):
+        markers = scan.list_permitted_elements("replace_column", "rewrite_column")
+        versions = scan.list_permitted_elements("replace_function")
+        used = {(row.marker, row.version) for row in scan.step.rows}
+        if len(used) > 1 or any(m not in markers or v not in versions for m, v in used):
+            yield f"{scan.step.element} has {used}, not {markers}, {versions}: {scan.transaction}"
 
 
 def check_procedures(history: FeatureHistory) -> Iterator[str]:

@@ -63,6 +63,8 @@ def iterate_scan_mutants(history: FeatureHistory) -> Mutants:
         yield f"other column in {kind}", checks.check_definitions, other_column
         other_function = with_scan(rows=[*rows, last_row._replace(version="-1.0")])
         yield f"other function in {kind}", checks.check_definitions, other_function
+        other_rows = [row._replace(marker="-1.0", version="-1.0") for row in scan.rows]
+        yield f"other definitions in {kind}", checks.check_definitions, with_scan(rows=other_rows)
         uncommitted = with_scan(lists={scan.key: " -1.0"})
         yield f"dirty read in {kind}", checker.check_reads, uncommitted
 
