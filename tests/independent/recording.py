@@ -25,7 +25,8 @@ from features import FeatureWorkload, create_workload
 from history import PROXY_NAME, History, Transaction
 from large_clients import LargeClient
 from mutations import check_large_mutants, check_mutants
-from region import PROXY_ADDRESS, Region, wait_until
+from region import PROXY_ADDRESS, S3_PORT, Region, wait_until
+from s3_server import S3Server
 from suites import Suite
 
 # Leaves 30 s of a 6-minute run for the checks.
@@ -175,6 +176,8 @@ class Recording:
     def find_violations(self, pattern: str) -> list[str]:
         suite, region = self.suite, self.region
         options = [f"--cells={suite.cell_count}", f"--cache-mib={suite.cache_mib}", *suite.options]
+        if suite.has_s3_archive:
+            region.s3_server = S3Server(S3_PORT)
         region.create(options, suite.settings, suite.extra_config)
         self.create_databases()
         self.create_clients()

@@ -16,10 +16,12 @@ from pathlib import Path
 from typing import Any
 
 from history import NOTICE_SECONDS, Interval, Measurement
+from s3_server import BUCKET, S3Server
 
 # Each suite has a network namespace of its own. The ports are below the ephemeral range.
 BASE_PORT = 28000
 PROXY_ADDRESS = f"127.0.0.1:{BASE_PORT - 1}"
+S3_PORT = BASE_PORT - 2
 
 
 def wait_until(
@@ -80,10 +82,12 @@ class Region:
         self.open_cut_offs: dict[Node, Interval] = {}
         self.launcher: subprocess.Popen[bytes] | None = None
         self.proxy: subprocess.Popen[bytes] | None = None
+        # If set before `create`, every cell archives to it.
+        self.s3_server: S3Server | None = None
 
     def create(self, options: list[str], settings: dict[str, str], extra_config: str) -> None:
         self.start("--distinct-addresses", f"--base-port={BASE_PORT}", *options)
-        if settings:
+        if settings or self.s3_server:
             self.stop()
             # Some settings are fixed when a cell first starts.
             for node in self.nodes:
@@ -93,6 +97,9 @@ class Region:
                 text, count = re.subn(f"(?m)^{key} = .*", f"{key} = {value}", text)
                 if count == 0:
                     raise KeyError(f"{self.config_path} has no setting {key}")
+            if self.s3_server:
+                archive = rf'\g<0>archive = {{ s3 = "s3://{BUCKET}/\1" }}\n'
+                text = re.sub(r'\[\[cells\]\]\nname = "(\w+)"\n', archive, text)
             self.config_path.write_text(text)
             self.start()
         if extra_config:

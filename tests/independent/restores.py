@@ -58,10 +58,10 @@ def wait_for_base(fault: Fault) -> None:
     wait_until(lambda: try_restore(fault, time.monotonic() - 2), 60, "a restorable state")
 
 
-def expect_restores(fault: Fault, start_time: float, end_time: float) -> None:
+def expect_restores(fault: Fault, start_time: float, end_time: float, count: int = 4) -> None:
     """Every time in the range must be restorable once the archiver has caught up."""
     wait_until(lambda: try_restore(fault, end_time), 45, "the archiver to catch up")
-    for _ in range(4):
+    for _ in range(count):
         restore_target(fault, fault.generator.uniform(start_time, end_time))
 
 
@@ -120,3 +120,16 @@ def restore_after_zone_loss(fault: Fault) -> None:
     fault.region.kill_nodes(fault.get_zone(0))
     fault.expect_writes(minimum_seconds=2 * RESTORE_LAG_SECONDS)
     expect_restores(fault, start_time, time.monotonic())
+
+
+def restore_after_lost_s3_replies(fault: Fault) -> None:
+    """An archiver then repeats conditional writes that have succeeded, also during a takeover."""
+    server = fault.region.s3_server
+    assert server is not None, f"the suite of {fault.name} needs has_s3_archive"
+    wait_for_base(fault)
+    start_time, server.failure_probability = time.monotonic(), 0.2
+    fault.region.kill_nodes(fault.get_zone(0))
+    fault.expect_writes(minimum_seconds=RESTORE_LAG_SECONDS)
+    wait_until(lambda: server.failure_count > 0, 30, "a failed request to S3")
+    server.failure_probability = 0
+    expect_restores(fault, start_time, time.monotonic(), count=1)

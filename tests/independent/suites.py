@@ -35,6 +35,7 @@ class Suite:
     has_effects: bool = False
     # Whether a further database gets the clients of `features`, and all get clients of the proxy.
     has_features: bool = False
+    has_s3_archive: bool = False
     needs_control: bool = True
     options: list[str] = field(default_factory=list)
     settings: dict[str, str] = field(default_factory=dict)
@@ -125,7 +126,6 @@ SUITES = {
     ),
     "features": Suite(
         [
-            faults.kill_owner,
             faults.freeze_owners_repeatedly,
             faults.kill_and_freeze_gateways,
             faults.destroy_zone_and_log_node,
@@ -133,12 +133,16 @@ SUITES = {
             network.partition_zone,
             network.partition_owner_from_gateways,
             cells.kill_owners_after_moves,
+            restores.restore_after_lost_s3_replies,
         ],
         database_count=1,
         contended_database_count=0,
         cell_count=2,
         has_features=True,
+        has_s3_archive=True,
         options=["--tls"],
+        # Each group sends requests to the S3 server, which shares the clients' interpreter.
+        settings=restores.ARCHIVE_SETTINGS | {"group_count": "16"},
     ),
     "disks": Suite(
         [
