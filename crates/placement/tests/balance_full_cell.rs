@@ -58,6 +58,7 @@ struct Group {
     paused_until: u32,
     retry_at: u32,
     is_pinned: bool,
+    handoff_count: u32,
 }
 
 impl Group {
@@ -95,6 +96,8 @@ struct Cell {
     busy_exponent: f32,
     /// The most sessions that a group has.
     client_count: usize,
+    /// Starts as [`COLD_TICKS`].
+    cold_tick_count: u32,
     random: StdRng,
     outcome: Outcome,
     now: u32,
@@ -140,6 +143,7 @@ impl Cell {
             group_indexes,
             busy_exponent: if seed.is_multiple_of(3) { 1.0 } else { 0.5 },
             client_count: 300,
+            cold_tick_count: COLD_TICKS,
             random,
             outcome: Outcome::default(),
             now: PROBATION_TICKS,
@@ -251,7 +255,7 @@ impl Cell {
         let (mut capacity, mut groups) = (speed, Vec::new());
         for (position, &index) in indexes.iter().enumerate() {
             let group = &mut self.groups[index];
-            let is_cold = self.now < group.paused_until + COLD_TICKS;
+            let is_cold = self.now < group.paused_until + self.cold_tick_count;
             let cost = if is_cold { COLD_COST_FACTOR } else { 1.0 };
             let time = (group.backlog * cost).min(capacity / (indexes.len() - position) as f32);
             capacity -= time;
@@ -312,6 +316,7 @@ impl Cell {
             self.nodes[node].balancer.record_handoff(group, target);
             self.set_owner(index, target.0 as usize, HANDOFF_PAUSE_TICKS);
             self.outcome.handoff_count += 1;
+            self.groups[index].handoff_count += 1;
             self.outcome.hot_handoff_count += u32::from(index == self.group_indexes[0]);
         }
     }
@@ -461,6 +466,33 @@ fn survives_loss_and_return_of_zone_on_uneven_machines() {
             run_on_uneven_machines(cell, 30);
         });
     }
+}
+
+/// Each node's speed has a level that lasts 10 s or more, and noise that changes every second.
+#[test]
+fn survivors_near_capacity_do_not_pass_groups_in_circles() {
+    let limit = Outcome { final_delay_seconds: 12.0, ..create_limit(12.0, 100, 4) };
+    check_scenario(1.04 * PEAK_DEMAND, limit, |cell| {
+        cell.cold_tick_count = 4 * TICKS_PER_SECOND;
+        cell.groups.iter_mut().for_each(|group| group.handoff_count = 0);
+        let zone = cell.random.random_range(0..3);
+        cell.stop_zone(zone);
+        let mut levels = [1.0; COMPUTE_NODE_COUNT];
+        for second in 0..30 {
+            if second % 10 == 5 {
+                cell.move_hot_spot();
+            }
+            for (node, level) in cell.nodes.iter_mut().zip(&mut levels) {
+                if second == 0 || (second % 10 == 0 && cell.random.random_bool(0.3)) {
+                    *level = cell.random.random_range(0.5..1.3_f32).min(1.0);
+                }
+                node.speed = *level * cell.random.random_range(0.7..1.1_f32).min(1.0);
+            }
+            cell.run(1);
+        }
+        let max_handoff_count = cell.groups.iter().map(|group| group.handoff_count).max().unwrap();
+        assert!(max_handoff_count <= 5, "one group has moved {max_handoff_count} times");
+    });
 }
 
 #[test]

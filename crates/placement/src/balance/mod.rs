@@ -146,6 +146,8 @@ pub struct Balancer {
     /// The ticks for which the cell still counts as overloaded.
     overload_tick_count: u64,
     failover_until: u64,
+    /// The tick of this node's last handoff.
+    handed_off_at: u64,
     now: u64,
 }
 
@@ -161,6 +163,7 @@ impl Balancer {
             lost_ticks: 0.0,
             overload_tick_count: 0,
             failover_until: 0,
+            handed_off_at: 0,
             now: 0,
         }
     }
@@ -259,6 +262,7 @@ impl Balancer {
             if state.peak_load >= HEAVY_LOAD {
                 self.lost_ticks = 0.0;
             }
+            self.handed_off_at = self.now;
             self.groups.insert(group, self.move_group(state, target));
         }
     }

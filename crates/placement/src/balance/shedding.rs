@@ -4,6 +4,10 @@
 //! fits nowhere, or is the heaviest, is *relocated*: it moves to the node that would have most
 //! capacity for it once lighter groups have left. That empties the cache of a busy tenant, so it
 //! happens only after staying has cost as much as moving would.
+//!
+//! A node stays busy until its backlog is gone, so it tends to shed more than it must. In a cell
+//! that is *near capacity*, that makes the recipients busy, which then do the same. Shedding is
+//! therefore *throttled* there, except beside the cell's busiest groups.
 
 use celldb_protocol::{GroupId, NodeId};
 
@@ -17,6 +21,18 @@ const MIN_GROUP_FRACTION: f32 = 0.01;
 const MIN_NEIGHBOR_LOAD: f32 = 1e-4;
 /// A group that has failed this many handoffs counts as unable to leave.
 const PINNED_FAILURE_COUNT: u32 = 3;
+
+/// From this mean load of a node's peers on, the cell is near capacity.
+const NEAR_CAPACITY_LOAD: f32 = 0.45;
+/// The number of the cell's busiest groups whose owners are not throttled.
+const UNTHROTTLED_GROUP_COUNT: usize = 2;
+/// The time between two handoffs of a throttled node, in which its backlog can drain.
+const THROTTLED_INTERVAL_TICKS: u64 = 20;
+/// A throttled node keeps a group for about this long after its arrival. Each further recent move
+/// at least doubles that.
+const THROTTLED_SETTLING_TICKS: f32 = 50.0;
+/// The most load that a throttled node leaves on a recipient.
+const THROTTLED_TARGET_LOAD: f32 = 0.75;
 
 /// A lighter group is never relocated.
 const MIN_RELOCATION_LOAD: f32 = 0.4;
@@ -50,9 +66,14 @@ impl Balancer {
             Some((_, state)) if state.load >= HEAVY_LOAD => MIN_NEIGHBOR_LOAD,
             _ => MIN_GROUP_FRACTION * self.busy_load,
         };
+        let is_throttled = groups.first().is_some_and(|(group, _)| self.is_throttled(*group));
+        let max_load = if is_throttled { THROTTLED_TARGET_LOAD } else { SATURATED_LOAD };
         let neighbors = (groups.iter().skip(1))
             .filter(|(_, state)| state.load >= min_load && self.has_settled(state))
-            .filter_map(|(group, state)| Some((*group, self.find_node_with_room(state)?)));
+            .filter(|(_, state)| !is_throttled || self.has_throttle_expired(state))
+            .filter_map(|(group, state)| {
+                Some((*group, self.find_node_with_room(state, max_load)?))
+            });
         let relocation = self.find_relocation().filter(|relocation| {
             let cost = RELOCATION_COST_TICKS * self.groups[&relocation.group].get_backoff_factor();
             self.lost_ticks >= cost
@@ -75,8 +96,23 @@ impl Balancer {
         };
     }
 
-    fn find_node_with_room(&self, state: &GroupState) -> Option<NodeId> {
-        let limit = (MAX_TARGET_FRACTION * self.get_load(self.node)).min(SATURATED_LOAD);
+    /// Dividing by the node's load keeps a backlog from making `heaviest_group` heavy.
+    fn is_throttled(&self, heaviest_group: GroupId) -> bool {
+        let peer_load: f32 = self.peers.iter().map(|peer| self.get_load(*peer)).sum();
+        let share = self.groups[&heaviest_group].load / self.get_load(self.node).max(1.0);
+        let mut busiest_groups = self.list_heaviest_groups(|_| true).take(UNTHROTTLED_GROUP_COUNT);
+        peer_load >= NEAR_CAPACITY_LOAD * self.peers.len() as f32
+            && !(share >= HEAVY_LOAD && busiest_groups.any(|(group, _)| group == heaviest_group))
+    }
+
+    fn has_throttle_expired(&self, state: &GroupState) -> bool {
+        let settling_ticks = THROTTLED_SETTLING_TICKS * (state.move_count.exp2() - 1.0);
+        self.now >= self.handed_off_at + THROTTLED_INTERVAL_TICKS
+            && (self.now - state.arrived_at) as f32 >= settling_ticks
+    }
+
+    fn find_node_with_room(&self, state: &GroupState, max_load: f32) -> Option<NodeId> {
+        let limit = (MAX_TARGET_FRACTION * self.get_load(self.node)).min(max_load);
         (self.peers.iter())
             .map(|&peer| (peer, self.get_load(peer) + self.predict_load(state, peer)))
             .filter(|&(peer, load)| load <= limit && !self.has_queue(peer))
