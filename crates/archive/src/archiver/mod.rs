@@ -76,6 +76,8 @@ struct Archiver {
     /// How many groups had a head at the last check of the location.
     archived_group_count: Cell<usize>,
     writers: RefCell<BTreeMap<GroupId, Rc<GroupWriter>>>,
+    /// Whether the store has failed a writer, and has accepted no probe since.
+    has_store_failed: Cell<bool>,
     /// When the node last expired each group without a writer's head.
     expiry_times: RefCell<BTreeMap<GroupId, Instant>>,
     /// Tenants take turns object by object, because tokio's semaphores and mutexes are fair.
@@ -110,6 +112,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
             store_id: Cell::default(),
             archived_group_count: Cell::default(),
             writers: RefCell::default(),
+            has_store_failed: Cell::default(),
             expiry_times: RefCell::default(),
             chunk_permits: Semaphore::new(MAX_CHUNK_UPLOAD_COUNT),
             batch_permits: Semaphore::new(MAX_BATCH_UPLOAD_COUNT),
@@ -217,6 +220,7 @@ impl Archiver {
         self.election.borrow_mut().record_exit(group, Instant::now());
         let has_write_failed =
             error.is::<StoreError>() || matches!(error.downcast_ref(), Some(HeadError::Store(_)));
+        self.has_store_failed.update(|has_failed| has_failed || has_write_failed);
         if has_write_failed && let Err(error) = writer.free_space().await {
             debug!(%group, "cannot expire the archive: {error:#}");
         }

@@ -79,6 +79,12 @@ impl GroupWriter {
 
     pub async fn archive_group(&self) -> anyhow::Result<Infallible> {
         self.state.replace(self.load_state().await?);
+        // Every member retries every group, and a round reads up to 32 MiB before its first write.
+        if self.archiver.has_store_failed.get() {
+            let node = self.archiver.election.borrow().node;
+            self.history.probe_writes(node, self.group).await?;
+            self.archiver.has_store_failed.set(false);
+        }
         tokio::select! {
             result = self.run_rounds() => result,
             never = self.run_database_jobs(upload::is_due, Self::upload_batches) => Ok(never),

@@ -80,6 +80,16 @@ impl History {
         time.ok_or_else(|| StoreError::Missing(self.store.get_path(&key)))
     }
 
+    /// Fails unless the store accepts a small object.
+    pub async fn probe_writes(&self, node: NodeId, group: GroupId) -> StoreResult {
+        let key = format!("heads/retry-{node}-{group}");
+        self.store.write_object(&key, &()).await?;
+        if let Err(error) = self.store.delete_objects([key.clone()]).await {
+            tracing::debug!("cannot delete {key}: {error}");
+        }
+        Ok(())
+    }
+
     pub async fn find_store_defect(&self, node: NodeId) -> StoreResult<Option<StoreDefect>> {
         self.store.find_defect(&format!("heads/probe-{node}")).await
     }

@@ -6,6 +6,7 @@
 //! fork                                 the same, for a fork that has had no adoption
 //! superseded-removals-GROUP            how many of the group's removals precede an adoption or fork
 //! heads/clock-NODE                     temporary; its time is that of the store's clock
+//! heads/retry-NODE-GROUP               temporary; tests the store after a failure
 //! heads/identity                       the random number of the store
 //! heads/GROUP/SEQUENCE                 GroupState; the highest SEQUENCE is current
 //! segments/GROUP/SEQUENCE-NONCE        the small batches of one round, of all databases

@@ -1,6 +1,6 @@
 //! What the archiver and a restore ask of the store, and what a slow object delays.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use celldb_archive::Timestamp;
@@ -79,6 +79,35 @@ async fn continues_past_one_request_that_never_ends() {
         )
     });
     add_entries(&client, 1).await;
+    wait_until_archived(&region, 1).await;
+}
+
+/// Each upload of a segment follows a read of the log from the last head on.
+#[tokio::test]
+async fn reads_log_once_per_node_while_store_refuses_writes() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let requests = Arc::new(Mutex::new(Vec::<Operation>::new()));
+    let recorded_requests = Arc::clone(&requests);
+    store.set_rule(move |operation| {
+        recorded_requests.lock().unwrap().push(operation.clone());
+        if operation.method == Method::PUT { Verdict::Deny } else { Verdict::Serve }
+    });
+    add_entries(&client, 1).await;
+    let count_requests = |method: Method, directory| {
+        let requests = requests.lock().unwrap();
+        requests.iter().filter(|request| request.is_match(method.clone(), directory)).count()
+    };
+    // Each of the six members lists and reads the head for an attempt.
+    wait_until("the members have tried again", async || {
+        count_requests(Method::GET, "heads/1") > 160
+    })
+    .await;
+    // The mock applies its rule twice to a request. A slow upload gets a second attempt.
+    let upload_count = count_requests(Method::PUT, "segments/1") / 2;
+    assert!(upload_count <= 2 * 6, "{upload_count} uploads");
+    store.set_rule(|_| Verdict::Serve);
     wait_until_archived(&region, 1).await;
 }
 
