@@ -170,7 +170,9 @@ impl Stager {
             None => {
                 let database_bytes = u64::from(base.get_page_count()) * PAGE_SIZE as u64;
                 let max_size = self.options.max_temporary_bytes.max(database_bytes);
-                self.file.insert(DraftFile::create(&self.options.temporary_directory, max_size)?)
+                let (directory, account) =
+                    (&self.options.temporary_directory, base.reader.interrupt.get_memory_account());
+                self.file.insert(DraftFile::create(directory, account, max_size)?)
             }
         };
         for batch in page_numbers.chunks(PAGES_PER_INTERRUPT_CHECK as usize) {
