@@ -10,6 +10,7 @@ One 32-core machine does not hold a full cold cell at its peak, and its nodes sh
 4. Where does a saturated owner's time go when its packets cross a real network, and do the changes to its thread, to admission and to placement keep the busiest tenant's payments under 30 s? Loopback charges receiving to the sender, and its nodes all have one speed. One cell answers that, with `84ff84c6` in turn on the same machines.
 5. Does the promise then hold in all of ten cells, where some machine is always slow, also with the loss of one more log node?
 6. Does a proxy that knows all gateways remove the backlog behind one slow gateway, and which changes since `84ff84c6` raised the median latency, which decides the busiest tenant's margin? Both showed only on separate machines. One cell answers that, with the builds in turn.
+7. With that proxy, fewer handoffs near capacity and an archiver that backs off, does the promise of 30 s hold in every cell of the region, also with one more log node lost? It broke in one cell of nine, so one cell cannot answer that.
 
 ## One cell, with a proxy that knows all gateways
 
