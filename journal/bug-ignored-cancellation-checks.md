@@ -2,7 +2,7 @@
 
 **Found by** a developer (a model), who audited the 25 callers that ignored the error of `count_steps`.
 
-**What held.** A cancellation never became a truncated value, an `Equal` or a success. Those callers finish their work, and `run_preemptible` keeps the first error and returns it in place of the result.
+**What held.** Those callers finish their work, and `run_preemptible` keeps the first error and returns it in place of the result, so the statement never succeeds. The audit missed [a collation](bug-cancellation-misorders-keys.md) that discarded the error of a parser, and whose result outlived the statement.
 
 **Symptom.** A query that compares arrays of an enum in each row ignored a `statement_timeout` of 10 ms until its last row, about 1 s later. That happened for 84 of 150 array lengths, among them 3, and for a few lengths in a PL/pgSQL loop. An endless loop could not have been cancelled.
 

@@ -1,6 +1,6 @@
 //! One tenant's database during one ownership epoch.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use celldb_protocol::session::RequestPoint;
 use celldb_protocol::{DatabaseId, Lsn};
 use celldb_quota::Account;
 use celldb_sql_catalog::Sequence;
-use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp};
+use celldb_sql_types::{SharedCell, SqlError, SqlResult, SqlState, Timestamp};
 use celldb_transaction::TransactionManager;
 use tokio::sync::OnceCell;
 
@@ -41,8 +41,8 @@ pub(crate) struct DatabaseState {
     pub transactions: Rc<TransactionManager>,
     pub contention: crate::transaction::Contention,
     /// Usually that of `header`.
-    pub schema: RefCell<Option<Rc<Schema>>>,
-    pub header: RefCell<Header>,
+    pub schema: SharedCell<Option<Rc<Schema>>>,
+    pub header: SharedCell<Header>,
     /// The last record of this database, be it a transaction or a sequence reservation.
     pub last_lsn: Cell<Lsn>,
     /// The last record that has changed `header`.
@@ -53,7 +53,7 @@ pub(crate) struct DatabaseState {
     pub migration: MigrationBarrier,
     pub is_freeing_tables: Cell<bool>,
     pub feed: crate::feed::FeedState,
-    pub transaction_ids: RefCell<crate::transaction::IdTracker>,
+    pub transaction_ids: SharedCell<crate::transaction::IdTracker>,
     pub usage: crate::usage::Usage,
     loaded: OnceCell<()>,
 }
@@ -78,15 +78,15 @@ impl Database {
             sessions: SessionTable::default(),
             setval_observers: Default::default(),
             contention: Default::default(),
-            schema: RefCell::default(),
-            header: RefCell::default(),
+            schema: SharedCell::default(),
+            header: SharedCell::default(),
             last_lsn: Cell::default(),
             header_lsn: Cell::default(),
             last_commit_time: Cell::new(read_clock()),
             migration: MigrationBarrier::default(),
             is_freeing_tables: Cell::new(false),
             feed: Default::default(),
-            transaction_ids: RefCell::default(),
+            transaction_ids: SharedCell::default(),
             usage: Default::default(),
             loaded: OnceCell::new(),
         }))

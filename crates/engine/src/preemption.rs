@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use celldb_quota::{record_allocation, take_allocations};
 use celldb_sql_types::{
-    SqlError, SqlResult, Workers, reset_step_count, set_failure_handler, set_interrupt_handler,
-    set_workers,
+    NoYieldGuard, SqlError, SqlResult, Workers, reset_step_count, set_failure_handler,
+    set_interrupt_handler, set_workers,
 };
 use celldb_transaction::SharedAccess;
 
@@ -80,7 +80,7 @@ pub fn run_in_host<T>(function: impl FnOnce() -> T) -> T {
 /// Hides the state of the running coroutine from those that run during `suspend`.
 pub(crate) fn suspend_scope<T>(suspend: impl FnOnce() -> T) -> T {
     let (scope, _suspension) = (SCOPE.take(), SharedAccess::suspend());
-    let result = celldb_quota::suspend_measurement(suspend);
+    let result = celldb_quota::suspend_measurement(|| NoYieldGuard::check_suspension(suspend));
     SCOPE.set(scope);
     result
 }

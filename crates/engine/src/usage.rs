@@ -1,12 +1,12 @@
 //! The counters of one database. They start at zero in each ownership epoch.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use celldb_protocol::PAGE_SIZE;
 use celldb_sql_binder::{DatabaseUsage, StatementUsage};
-use celldb_sql_types::Timestamp;
+use celldb_sql_types::{SharedCell, Timestamp};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::database::DatabaseState;
@@ -22,7 +22,7 @@ pub(crate) struct Usage {
     start_time: Timestamp,
     pub commit_count: Cell<u64>,
     pub rollback_count: Cell<u64>,
-    pub statements: RefCell<StatementTable>,
+    pub statements: SharedCell<StatementTable>,
     reported: Cell<Option<DatabaseUsage>>,
     /// The current second, and the lines that the database has logged in it.
     log_window: Cell<(i64, u32)>,

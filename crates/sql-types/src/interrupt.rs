@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::OnceLock;
 
-use crate::{SqlError, SqlResult};
+use crate::{NoYieldGuard, SqlError, SqlResult};
 
 /// A step takes 10 ns to 1 µs, such as comparing two values or compiling one token.
 const STEPS_PER_CHECK: usize = 4096;
@@ -47,15 +47,12 @@ pub fn reset_step_count() {
 }
 
 /// Accounts for work, and calls the interrupt handler at intervals. The handler may run other
-/// statements on this thread, so the caller must not hold a borrow of shared state.
+/// statements on this thread, so shared state belongs in a [`SharedCell`](crate::SharedCell).
 #[inline]
 pub fn count_steps(step_count: usize) -> SqlResult<()> {
     let total = STEP_COUNT.get() + step_count;
-    if total < STEPS_PER_CHECK {
-        STEP_COUNT.set(total);
-        return Ok(());
-    }
-    check_interrupt()
+    STEP_COUNT.set(total);
+    if total < STEPS_PER_CHECK { Ok(()) } else { check_interrupt() }
 }
 
 /// Like [`count_steps`], for work that cannot return an error. If the interrupt handler fails, the next
@@ -65,9 +62,8 @@ pub fn count_infallible_steps(step_count: usize) {
     let previous_total = STEP_COUNT.get();
     let total = previous_total + step_count;
     // After an error the count starts at `STEPS_PER_CHECK`, and the interval of this work stays the same.
-    if total / STEPS_PER_CHECK == previous_total / STEPS_PER_CHECK {
-        STEP_COUNT.set(total);
-    } else if check_interrupt().is_err() {
+    STEP_COUNT.set(total);
+    if total / STEPS_PER_CHECK != previous_total / STEPS_PER_CHECK && check_interrupt().is_err() {
         STEP_COUNT.set(STEPS_PER_CHECK);
     }
 }
@@ -82,8 +78,21 @@ pub(crate) fn run_with_deferred_error<T>(step_count: usize, compute: impl FnOnce
     output
 }
 
-/// Calls the interrupt handler now. After an error, every call fails until the statement ends.
+/// Runs `compute`, whose result a cancellation must not change, and then accounts for its steps.
+pub(crate) fn run_uninterrupted<T>(compute: impl FnOnce() -> T) -> T {
+    let (previous_total, guard) = (STEP_COUNT.get(), NoYieldGuard::begin());
+    let output = compute();
+    drop(guard);
+    count_infallible_steps(STEP_COUNT.replace(previous_total).saturating_sub(previous_total));
+    output
+}
+
+/// Calls the interrupt handler now, unless the thread has a [`NoYieldGuard`]. After an error, every call
+/// of the handler fails until the statement ends.
 pub fn check_interrupt() -> SqlResult<()> {
+    if NoYieldGuard::is_active() {
+        return Ok(());
+    }
     reset_step_count();
     HANDLER.get().map_or(Ok(()), |handler| handler())
 }

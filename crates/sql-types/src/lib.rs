@@ -34,6 +34,7 @@ mod integer;
 mod interrupt;
 mod json;
 mod lsn;
+mod no_yield;
 mod notice;
 mod numeric;
 mod offload;
@@ -76,6 +77,7 @@ pub use interrupt::{
 };
 pub use json::{Jsonb, JsonbDocument, assign_json_subscripts};
 pub use lsn::PgLsn;
+pub use no_yield::{NoYieldGuard, SharedBorrow, SharedCell};
 pub use notice::NoticeBudget;
 pub use numeric::Numeric;
 pub use offload::{

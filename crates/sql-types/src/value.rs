@@ -145,12 +145,12 @@ impl PartialEq for Value {
         use Value::*;
         match (self, other) {
             (Numeric(left), Numeric(right)) => {
-                left == right && left.get_scale() == right.get_scale()
+                left.get_scale() == right.get_scale() && left == right
             }
             (Float4(left), Float4(right)) => left.to_bits() == right.to_bits(),
             (Float8(left), Float8(right)) => left.to_bits() == right.to_bits(),
             (Interval(left), Interval(right)) => left == right,
-            (Jsonb(left), Jsonb(right)) => left.to_string() == right.to_string(),
+            (Jsonb(left), Jsonb(right)) => left.is_identical(right),
             (Array(left), Array(right)) => left == right,
             (Record(left), Record(right)) => left == right,
             (Range(left), Range(right)) => left == right,

@@ -5,17 +5,16 @@
 //! changed, and a read tests the longest prefix that all keys of its range share. Equal hashes, and
 //! whatever cannot be hashed, only add dependencies.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::ops::Bound;
 use std::rc::Rc;
 
-use celldb_sql_types::{Collation, Context, StoredValue, Type};
+use celldb_sql_types::{Collation, Context, SharedCell, StoredValue, Type};
 use rustc_hash::{FxHashMap, FxHasher};
 use smallvec::SmallVec;
 
-use crate::key::encode_field;
+use crate::key::encode_small_field;
 use crate::write_set::get_row_size;
 use crate::{
     AccessPath, ColumnSet, IndexSchema, Key, KeyRange, KeySchema, KeySource, Row, RowChange, RowId,
@@ -134,7 +133,7 @@ impl RecentKeys {
         self.updates = VecDeque::new();
     }
 
-    /// It evaluates no expression, and so does not yield.
+    /// It cannot yield, so it evaluates no expression and skips large values.
     pub fn add_commit(
         &mut self,
         version: Version,
@@ -168,8 +167,8 @@ impl RecentKeys {
             let mut add_key = |index: &IndexSchema, row: &Row| {
                 let mut prefix = Prefix::from_table(table);
                 list_hashed_keys(index).all(|(column_index, data_type)| {
-                    let field = encode_field(&row[column_index], data_type, context);
-                    let is_hashed = field.is_ok_and(|field| prefix.try_add_field(index, &field));
+                    let field = encode_small_field(&row[column_index], data_type, context);
+                    let is_hashed = field.is_some_and(|field| prefix.try_add_field(index, &field));
                     add_mark(&prefix);
                     is_hashed
                 })
@@ -230,7 +229,7 @@ pub(crate) struct DependencyTracker {
 }
 
 impl DependencyTracker {
-    fn get_keys(&self) -> &RefCell<RecentKeys> {
+    fn get_keys(&self) -> &SharedCell<RecentKeys> {
         &self.manager.recent_keys
     }
 

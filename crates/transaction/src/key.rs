@@ -7,7 +7,7 @@ use std::ops::Bound;
 
 use celldb_btree::FieldOrder;
 use celldb_sql_types::{
-    Collation, Context, SqlResult, StoredValue, Type, Value, decode_storage, encode_storage,
+    Collation, Context, Cost, SqlResult, StoredValue, Type, Value, decode_storage, encode_storage,
     hash_value,
 };
 use smallvec::{SmallVec, smallvec};
@@ -196,6 +196,15 @@ impl Eq for IndexEntry {}
 
 pub(crate) fn create_row_key(row_id: RowId) -> Key {
     smallvec![StoredValue::Integer(row_id)]
+}
+
+/// Like [`encode_field`], for code that cannot wait for a worker. Returns `None` if `value` needs one.
+pub(crate) fn encode_small_field(
+    value: &Value,
+    data_type: Type,
+    context: &dyn Context,
+) -> Option<StoredValue<'static>> {
+    (!Cost::of_value(value).is_high()).then(|| encode_field(value, data_type, context).ok())?
 }
 
 pub(crate) fn encode_field(

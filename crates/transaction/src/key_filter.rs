@@ -12,7 +12,7 @@ use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::history::CommittedChange;
-use crate::key::encode_field;
+use crate::key::encode_small_field;
 use crate::{AccessPath, IndexSchema, Key, KeyRange, KeySource, Row, RowId, TableSchema};
 
 /// For each index, the hashes of the first key field in the old and the new row, if they have one.
@@ -66,14 +66,14 @@ impl<'a> KeyFilter<'a> {
     }
 }
 
-/// It evaluates no expression, and so does not yield.
+/// It runs under a borrow of the history, so it evaluates no expression and skips large values.
 fn hash_keys(change: &CommittedChange, context: &dyn Context) -> KeyHashes {
     let (old_row, new_row) = (change.row.old_row.as_ref(), change.row.new_row.as_ref());
     let hash_index = |index: &IndexSchema| {
         let key = index.keys.first().filter(|_| !index.has_expression())?;
         let KeySource::Column(column_index) = key.source else { return None };
         let hash_row = |row: &Row| {
-            hash_field(index, &encode_field(&row[column_index], key.data_type, context).ok()?)
+            hash_field(index, &encode_small_field(&row[column_index], key.data_type, context)?)
         };
         let first_hash = hash_row(old_row.or(new_row)?)?;
         Some([first_hash, old_row.and(new_row).map_or(Some(first_hash), hash_row)?])

@@ -3,10 +3,9 @@
 //! A commit conflicts with a read if its old or new row matches the range and the filter, and it
 //! inserts, deletes or changes a used column.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
-use celldb_sql_types::{Context, SqlResult, Type, count_steps};
+use celldb_sql_types::{Context, SharedCell, SqlResult, Type, count_steps};
 use smallvec::SmallVec;
 
 use crate::change_images::{ChangeImages, Image, MAX_SCANNING_READ_COUNT, has_columns_of};
@@ -36,7 +35,7 @@ impl ReadSelection<'_> {
 
 /// The inputs of one validation. It may yield, and `history` may grow meanwhile.
 pub(crate) struct Validation<'a> {
-    pub history: &'a RefCell<History>,
+    pub history: &'a SharedCell<History>,
     pub version: Version,
     pub selection: ReadSelection<'a>,
     /// Returns the transaction's snapshot and the state at `version`, if a table has kept its

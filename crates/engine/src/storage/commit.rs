@@ -11,7 +11,7 @@ use celldb_btree::PageSource;
 use celldb_protocol::PageNumber;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_catalog::physical::{SystemTree, TreeWriter};
-use celldb_sql_types::{Context, SqlError, SqlResult, Value, sql_error};
+use celldb_sql_types::{Context, NoYieldGuard, SqlError, SqlResult, Value, sql_error};
 use celldb_transaction::{Committer, Draft, FeedChanges, RowWriter, TableChanges, Version};
 
 use super::draft::{StoredDraft, check_page_bytes, downcast_draft};
@@ -178,7 +178,7 @@ impl<'a> StorageCommitter<'a> {
         }
         let commit = writer.into_pages().prepare_commit(self.kind)?;
 
-        // Nothing below yields.
+        let _guard = NoYieldGuard::begin();
         reader.interrupt.check_cancellation()?;
         (self.confirm)()?;
         if !commit.is_on_head() || !is_valid() {

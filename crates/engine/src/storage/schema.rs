@@ -3,7 +3,6 @@
 //! The header of a database has its fingerprint and its roots. A database that has just been opened
 //! therefore reads neither its catalog nor its list of trees if another one has run the same DDL.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::hash::Hash;
 use std::rc::{Rc, Weak};
@@ -11,7 +10,7 @@ use std::sync::Arc;
 
 use celldb_sql_catalog::physical::{Directory, Layouts, TreeRoots};
 use celldb_sql_catalog::{Catalog, CatalogCache};
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SharedCell, SqlResult};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -61,10 +60,10 @@ impl Schema {
 pub(crate) struct SchemaCache {
     pub(super) catalogs: CatalogCache,
     empty_schema: Rc<Schema>,
-    schemas: RefCell<FxHashMap<SchemaFingerprint, Weak<Schema>>>,
+    schemas: SharedCell<FxHashMap<SchemaFingerprint, Weak<Schema>>>,
     /// By the first half of the fingerprint.
-    shared_schemas: RefCell<FxHashMap<[u8; 16], Weak<SharedSchema>>>,
-    recent_schemas: RefCell<VecDeque<Rc<Schema>>>,
+    shared_schemas: SharedCell<FxHashMap<[u8; 16], Weak<SharedSchema>>>,
+    recent_schemas: SharedCell<VecDeque<Rc<Schema>>>,
 }
 
 impl SchemaCache {
@@ -72,9 +71,9 @@ impl SchemaCache {
         Self {
             catalogs: CatalogCache::new(celldb_sql_binder::bind_legacy_definitions),
             empty_schema: Rc::default(),
-            schemas: RefCell::default(),
-            shared_schemas: RefCell::default(),
-            recent_schemas: RefCell::default(),
+            schemas: SharedCell::default(),
+            shared_schemas: SharedCell::default(),
+            recent_schemas: SharedCell::default(),
         }
     }
 

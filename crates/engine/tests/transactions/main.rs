@@ -19,6 +19,7 @@ mod old_snapshots;
 mod ordered_inputs;
 mod partitions;
 mod postgres;
+mod preemption;
 mod random_histories;
 mod random_ledgers;
 mod read_committed;

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use super::composite;
 use super::storage::decode_interval;
+use crate::interrupt::run_uninterrupted;
 use crate::{Category, Cost, Interval, Jsonb, Type, numeric, run_with_cost};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,7 +54,11 @@ impl Collation {
                 .get_comparison_key(to_str(left))
                 .cmp(&data_type.get_comparison_key(to_str(right)))
         };
-        let get_cost = || Cost::of_parsing(left.len() + right.len(), Type::Jsonb);
+        // Parsing fails after a cancellation, and a wrong order would stay in the tree that is being changed.
+        let compare_parsed = |compare: fn(&str, &str) -> Ordering| {
+            let cost = Cost::of_parsing(left.len() + right.len(), Type::Jsonb);
+            run_with_cost(cost, || run_uninterrupted(|| compare(to_str(left), to_str(right))))
+        };
         match self {
             Self::Binary => left.cmp(right),
             Self::Rtrim => compare_keys(Type::Bpchar),
@@ -64,15 +69,13 @@ impl Collation {
                 let get_span = |bytes| decode_interval(to_str(bytes)).map(Interval::get_span);
                 get_span(left).cmp(&get_span(right))
             }
-            Self::Jsonb => run_with_cost(get_cost(), move || {
-                match (Jsonb::parse(to_str(left)), Jsonb::parse(to_str(right))) {
+            Self::Jsonb => {
+                compare_parsed(|left, right| match (Jsonb::parse(left), Jsonb::parse(right)) {
                     (Ok(left), Ok(right)) => left.compare(&right),
                     (left, right) => left.is_ok().cmp(&right.is_ok()),
-                }
-            }),
-            Self::Composite => {
-                run_with_cost(get_cost(), move || composite::compare(to_str(left), to_str(right)))
+                })
             }
+            Self::Composite => compare_parsed(composite::compare),
         }
     }
 }

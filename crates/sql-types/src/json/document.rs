@@ -1,6 +1,7 @@
 //! The shared form of a `jsonb` value.
 
 use std::fmt::{self, Display, Formatter};
+use std::iter::zip;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
@@ -66,8 +67,36 @@ impl JsonbDocument {
             .ok_or_else(|| sql_error!(DATA_CORRUPTED, "a stored jsonb value is not valid JSON"))
     }
 
+    /// Returns whether both documents print alike. It neither yields nor allocates their text.
+    pub(crate) fn is_identical(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+            || match (&self.0.text, &other.0.text) {
+                (Some(left), Some(right)) => left == right,
+                _ => are_trees_identical(self, other),
+            }
+    }
+
     pub(crate) fn get_node(&self) -> JsonbNode<'_> {
         self.0.text.as_deref().map_or_else(|| JsonbNode::Tree(self), JsonbNode::Text)
+    }
+}
+
+fn are_trees_identical(left: &Jsonb, right: &Jsonb) -> bool {
+    match (left, right) {
+        (Jsonb::Number(left), Jsonb::Number(right)) => {
+            left.get_scale() == right.get_scale() && left == right
+        }
+        (Jsonb::Array(left), Jsonb::Array(right)) => {
+            left.len() == right.len()
+                && zip(left, right).all(|(left, right)| are_trees_identical(left, right))
+        }
+        (Jsonb::Object(left), Jsonb::Object(right)) => {
+            left.len() == right.len()
+                && zip(left, right).all(|(left, right)| {
+                    left.0 == right.0 && are_trees_identical(&left.1, &right.1)
+                })
+        }
+        _ => left == right,
     }
 }
 

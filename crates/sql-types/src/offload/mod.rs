@@ -11,7 +11,7 @@ use std::sync::{OnceLock, mpsc};
 
 pub use self::context::ContextSnapshot;
 pub use self::cost::Cost;
-use crate::{Context, SqlError, SqlResult, Value, count_infallible_steps};
+use crate::{Context, NoYieldGuard, SqlError, SqlResult, Value, count_infallible_steps};
 
 const MAX_SMALL_BYTES: usize = 64;
 
@@ -36,7 +36,7 @@ pub fn set_workers(workers: &'static dyn Workers) {
 
 #[cold]
 fn find_workers() -> Option<&'static dyn Workers> {
-    WORKERS.get().copied().filter(|workers| workers.is_available())
+    WORKERS.get().copied().filter(|workers| !NoYieldGuard::is_active() && workers.is_available())
 }
 
 #[inline]

@@ -22,6 +22,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::task::Waker;
 
+use celldb_sql_types::SharedCell;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{RowId, TableId, TableLock};
@@ -130,11 +131,11 @@ impl LockOwner {
 /// An owner holds each (target, mode) at most once; callers count repeated acquisitions.
 #[derive(Default)]
 pub struct LockTable {
-    queues: RefCell<FxHashMap<LockTarget, LockQueue>>,
+    queues: SharedCell<FxHashMap<LockTarget, LockQueue>>,
     /// Increases with each change that can close a cycle of the wait-for graph.
     graph_version: Cell<u64>,
     /// The targets for which a session waits.
-    contended_targets: RefCell<FxHashSet<LockTarget>>,
+    contended_targets: SharedCell<FxHashSet<LockTarget>>,
     /// The total length of the owners' `reserved_targets`.
     reservation_count: Cell<usize>,
     /// The number of reservations that have ended.

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use celldb_sql_types::{Context, SqlResult, count_steps};
+use celldb_sql_types::{Context, NoYieldGuard, SqlResult, count_steps};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
@@ -61,6 +61,8 @@ impl Transaction {
                 && let Some(version) =
                     committer.try_commit(draft_reference, &changes, &is_valid, context)?
             {
+                // No transaction may see the commit before its history.
+                let _guard = NoYieldGuard::begin();
                 self.publish_keys(version, &changes, draft.is_some(), context);
                 self.publish_commit(version);
                 self.record_final_append();

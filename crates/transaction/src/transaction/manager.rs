@@ -1,8 +1,8 @@
 //! The state that the transactions of one database share.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SharedCell, SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 
 use super::appends::AppendOutcomes;
@@ -46,11 +46,11 @@ impl Default for Limits {
 pub struct TransactionManager {
     pub locks: LockTable,
     pub row_counter: crate::RowCounter,
-    pub(crate) history: RefCell<History>,
-    pub(crate) recent_keys: RefCell<RecentKeys>,
+    pub(crate) history: SharedCell<History>,
+    pub(crate) recent_keys: SharedCell<RecentKeys>,
     pub(crate) limits: Limits,
     pub(super) append_outcomes: AppendOutcomes,
-    row_id_counters: RefCell<FxHashMap<TableId, RowIdCounter>>,
+    row_id_counters: SharedCell<FxHashMap<TableId, RowIdCounter>>,
     open_transaction_count: Cell<usize>,
 }
 

@@ -1,0 +1,88 @@
+//! Operations on large values yield and can be cancelled, but not where shared or lasting state depends on it.
+
+use std::time::Duration;
+
+use celldb_engine::{EngineOptions, block_on, run_coroutine};
+use celldb_sql_types::sql_error;
+use tokio::task::{spawn_local, yield_now};
+
+use crate::harness::{Fixture, run_test_with_options};
+
+/// Runs `test` with time slices that end at every check.
+fn run_preempted_test(test: impl FnOnce(Fixture) + 'static) {
+    let options = EngineOptions { time_slice: Duration::ZERO, ..EngineOptions::default() };
+    run_test_with_options(options, test);
+}
+
+/// Runs four sessions that each apply `assignment` to their own row of `carts` three times.
+fn update_concurrently(fixture: &Fixture, assignment: &'static str) {
+    let tasks = [1, 2, 3, 4].map(|id| {
+        let client = fixture.connect();
+        spawn_local(run_coroutine(move || {
+            for _ in 0..3 {
+                client.run_all(&format!(
+                    "BEGIN; UPDATE carts SET {assignment}, version = version + 1 WHERE name = '{id}'; COMMIT"
+                ));
+            }
+        }))
+    });
+    tasks.into_iter().for_each(|task| block_on(task).unwrap());
+    assert_eq!(fixture.run("SELECT sum(version) FROM carts"), "12");
+}
+
+#[test]
+fn commit_of_a_large_document_is_published_without_a_yield() {
+    run_preempted_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE carts (name text PRIMARY KEY, version int, content jsonb);
+             INSERT INTO carts SELECT id, 0, to_jsonb(ARRAY(SELECT generate_series(1, 5000)))
+             FROM generate_series(1, 4) id",
+        );
+        update_concurrently(&fixture, "content = content || '1'");
+    });
+}
+
+#[test]
+fn large_key_is_hashed_without_a_yield() {
+    run_preempted_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE carts (name text PRIMARY KEY, version int, note text, item_ids jsonb);
+             CREATE INDEX ON carts (item_ids);
+             INSERT INTO carts SELECT id, 0, '', to_jsonb(ARRAY(SELECT generate_series(id, 5000)))
+             FROM generate_series(1, 4) id",
+        );
+        update_concurrently(&fixture, "note = note || 'a'");
+    });
+}
+
+#[test]
+fn cancelled_search_keeps_the_order_of_written_keys() {
+    run_preempted_test(|fixture| {
+        let client = fixture.connect();
+        client.run_all(
+            "CREATE TABLE payments (reference jsonb); CREATE INDEX ON payments (reference)",
+        );
+        let key = "jsonb_build_array(id * 7919 % 1009, 1, 2, 3, 4, 5, 6, 7)";
+        for yield_count in 1..=6 {
+            client.run_all(&format!(
+                "BEGIN; INSERT INTO payments SELECT {key} FROM generate_series(1, 500) id; SAVEPOINT"
+            ));
+            let session = client.session.clone();
+            spawn_local(async move {
+                for _ in 0..yield_count {
+                    yield_now().await;
+                }
+                session.cancel(sql_error!(QUERY_CANCELED, "statement timeout"));
+            });
+            assert_eq!(client.run("SELECT 1 FROM payments WHERE reference = '[]'"), "57014");
+            client.session.clear_cancellation();
+            client.run_all("ROLLBACK TO");
+            for id in 1..=500 {
+                let key = key.replace("id", &id.to_string());
+                let query = format!("SELECT count(*) FROM payments WHERE reference = {key}");
+                assert_eq!(client.run(&query), "1", "{query}, after {yield_count} yields");
+            }
+            client.run_all("ROLLBACK");
+        }
+    });
+}

@@ -1,0 +1,19 @@
+# Concurrent updates of large values ended compute nodes
+
+**Found by** an independent tester of the core (a model). Commit 84ff84c6 has the bug too.
+
+**Symptom.** Eight sessions each updated their own row with a `jsonb` document of 22 KB. The node panicked with `RefCell already borrowed` after about ten commits, and retries got the database quarantined. So did updates beside one indexed `numeric` of over 1,024 digits.
+
+**Cause.** Almost any operation on a value can yield, in `count_steps` or for a worker, and only comments said which code must not. `Value::eq` printed both documents while a commit added its changes to the history. Validation encoded a key while it read the history. Releasing the borrows would not suffice, because other transactions would then see a commit before its history.
+
+**Fix.** While a `NoYieldGuard` exists, `count_steps` only counts and no worker is available. State that sessions share is in a `SharedCell`, each of whose borrows has such a guard: the history, the recent keys, the lock queues, the header, the schemas, the transaction ids and the statements' statistics. A commit also has one from its last check to the end of its publication. A debug build asserts that no coroutine waits under a guard.
+
+The work under those guards is now short. Two documents are compared by their pointers, texts or trees, without printing. A key that needs a worker is not hashed, and so may match every read.
+
+**Rejected.** Computing the changed columns before the commit would remove only one of the yields, and repeat the work in each attempt.
+
+**Not converted.** The cells of the page cache, the spill files, the feed and the session server hold no SQL values, so their borrows reach no `count_steps`. That was established by reading.
+
+**Cost.** A borrow changes a thread-local counter twice; that was not measured. Comparing two large documents no longer yields, like comparing two arrays.
+
+**Tests.** `commit_of_a_large_document_is_published_without_a_yield` and `large_key_is_hashed_without_a_yield` in `crates/engine/tests/transactions`.
