@@ -16,6 +16,6 @@
 
 **Temporary functions.** A second tester of the operator's tools (a model) found that such a restore failed on an ended session's temporary function, whose schema no other session can name. Temporary schemas are now left out, and the test has such a function.
 
-**The rewritten path applied to the wrong roles,** as an independent tester (a model) showed. It stayed in force under `SET ROLE` and for the other callers of a function, and `SET search_path = "$user"` lost it. A restore now stores the source's name in the database's setting `celldb.user_schema`, and the alias of the owner and of the read-only user resolves through that. No path changes. A cell whose upgrade is not finished [refuses the setting](bug-undo-changes-new-definitions.md), and the restore then rewrites the paths. So do an import and a dump, which must also work in PostgreSQL. The same test covers it.
+**The rewritten path applied to the wrong roles,** as an independent tester (a model) showed. It stayed in force under `SET ROLE` and for the other callers of a function, and `SET search_path = "$user"` lost it. A restore now stores the source's name in the database's setting `celldb.user_schema`, and the alias of the owner and of the read-only user resolves through that. No path changes. A cell whose upgrade is not finished [refuses the setting](bug-undo-changes-new-definitions.md), and the restore then rewrites the paths. [Imports and dumps](bug-copies-share-owner-schema.md) have since followed. The same test covers it.
 
 **`pg_dump` of such a copy** lost the source's schema from a function's path, as another tester (a model) found, because it omits the database's settings. `pg_proc.proconfig`, which it reads, now shows the path with that schema written out. Rewriting the stored path again was rejected: the copy itself would give other callers the wrong schema. The same test covers it.

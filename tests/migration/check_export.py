@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Tests that a dump of `celldb db export` loads into PostgreSQL and celldb, with the same answers."""
 
+import os
 import subprocess
 import sys
 from functools import partial
@@ -223,17 +224,53 @@ def check_previous_export_finds_only_sequences(servers: Servers) -> None:
         assert list_outcomes(f"{url}&application_name=celldb_operator", [query]) == ["[('t_id_seq',)]"]
 
 
-def check_load_names_view_that_lacks_rows(servers: Servers) -> None:
-    script = """CREATE TABLE t AS SELECT 'a' AS tenant; CREATE MATERIALIZED VIEW intact AS SELECT 1;
+def capture_load(servers: Servers, url: str, dump: str, options: str = "") -> tuple[int, str]:
+    """Returns the exit status and the messages of psql. `options` is its PGOPTIONS."""
+    argv = [f"{servers.postgres_bin}/psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", url]
+    environment = os.environ | {"PGOPTIONS": options}
+    result = subprocess.run(argv, input=dump, text=True, capture_output=True, env=environment, check=False)
+    return result.returncode, result.stderr
+
+
+def check_load_refuses_view_with_other_rows(servers: Servers) -> None:
+    script = """CREATE TABLE t AS SELECT 'a' AS tenant, timestamptz '2026-01-01 00:00Z' AS time, 0.1::float8 AS fee;
+        CREATE TABLE plain (id int); CREATE MATERIALIZED VIEW outdated AS TABLE plain; INSERT INTO plain VALUES (1);
         CREATE POLICY p ON t USING (tenant = current_setting('app.tenant', true));
         ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-        SET app.tenant = 'a'; CREATE MATERIALIZED VIEW filtered AS TABLE t"""
-    with servers.create_celldb_database() as url, servers.create_celldb_database() as copy_url:
+        CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'TABLE public.t'; SET app.tenant = 'a';
+        CREATE MATERIALIZED VIEW filtered AS SELECT count(*), max(time), sum(fee) FROM list_rows()"""
+    with servers.create_celldb_database() as url:
         servers.run_psql(url, script)
-        argv = [f"{servers.postgres_bin}/psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", copy_url]
-        dump = servers.export_database(url)
-        warnings = subprocess.run(argv, input=dump, text=True, capture_output=True, check=True).stderr
-        assert "public.filtered has 0 rows in place of 1" in warnings and "intact" not in warnings, warnings
+        dump, expected = servers.export_database(url), list_outcomes(url, ["TABLE filtered"])
+    with servers.create_celldb_database() as copy_url:
+        status, messages = capture_load(servers, copy_url, dump)
+        assert status != 0 and "view public.filtered has 1 rows" in messages, messages
+        assert capture_load(servers, copy_url, dump, "-c app.tenant=a") == (0, "")
+        assert list_outcomes(copy_url, ["TABLE filtered"]) == expected
+    with servers.create_celldb_database() as copy_url:
+        assert capture_load(servers, copy_url, dump, "-c celldb_dump.accept_other_rows=on") == (0, "")
+    with servers.create_postgres_database() as copy_url:
+        assert capture_load(servers, copy_url, dump, "-c app.tenant=a -c timezone=Asia/Tokyo") == (0, "")
+
+
+def known_issue_violated_key_of_partitioned_table_stops_load(servers: Servers) -> None:
+    script = """CREATE TABLE accounts (id int PRIMARY KEY);
+        CREATE TABLE entries (id int REFERENCES accounts) PARTITION BY LIST (id);
+        CREATE TABLE other_entries PARTITION OF entries DEFAULT;
+        SET session_replication_role = replica; INSERT INTO entries VALUES (1)"""
+    with servers.create_celldb_database() as url, servers.create_postgres_database() as copy_url:
+        servers.run_psql(url, script)
+        status, messages = capture_load(servers, copy_url, servers.export_database(url))
+        assert status != 0 and 'NOT VALID foreign key on partitioned table "entries"' in messages, messages
+
+
+def known_issue_shadowed_join_of_citext_is_not_printed(servers: Servers) -> None:
+    script = """CREATE EXTENSION citext; CREATE TABLE a (name citext); CREATE TABLE b (name citext);
+        CREATE VIEW v AS SELECT (SELECT name FROM (SELECT 1) a) FROM a JOIN b USING (name)"""
+    with servers.create_celldb_database() as url:
+        servers.run_psql(url, script)
+        outcomes = list_outcomes(url, ["SET search_path = ''", "SELECT pg_get_viewdef('public.v')"])
+        assert "0A000" in outcomes[1], outcomes
 
 
 def check_export_skips_row_count_of_unreadable_view(servers: Servers) -> None:
@@ -266,7 +303,9 @@ def main() -> int:
         check_transaction_ids_continue,
         check_export_runs_no_function,
         check_previous_export_finds_only_sequences,
-        check_load_names_view_that_lacks_rows,
+        check_load_refuses_view_with_other_rows,
+        known_issue_violated_key_of_partitioned_table_stops_load,
+        known_issue_shadowed_join_of_citext_is_not_printed,
         check_export_skips_row_count_of_unreadable_view,
         check_dump_disables_psql_commands,
     ):

@@ -345,6 +345,14 @@ def check_difference(servers: Servers, script: str, name: str) -> None:
         migration.run_import("--accept", name)
 
 
+def known_issue_unsupported_built_statement_is_not_named(servers: Servers) -> None:
+    script = """CREATE FUNCTION get_word() RETURNS text LANGUAGE plpgsql AS $$ DECLARE word text; BEGIN
+        EXECUTE 'SELECT to_ts' || 'vector(''a'')' INTO word; RETURN word; END $$"""
+    with create_migration(servers, script) as migration:
+        migration.run_on_source("SELECT get_word()")
+        assert "0A000" in list_outcomes(migration.run_import(), ["SELECT get_word()"])[0]
+
+
 def check_note(servers: Servers, script: str, name: str) -> None:
     with create_migration(servers, PAYMENTS + script) as migration:
         _, messages = migration.capture_import()
@@ -390,6 +398,7 @@ def main() -> int:
         check_retry_after_kill,
         check_one_snapshot_is_copied,
         check_answers_survive_import_and_export,
+        known_issue_unsupported_built_statement_is_not_named,
     ):
         checks[check.__name__] = partial(check, servers)
     return run_checks(checks)

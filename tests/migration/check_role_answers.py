@@ -13,6 +13,7 @@ from functools import partial
 from urllib.parse import urlsplit
 
 import psycopg
+from check_export import capture_load
 from check_import import create_migration
 from compare_migration import Servers, create_argument_parser, run_checks, run_command
 from generated_schemas import get_outcome
@@ -49,6 +50,8 @@ class Case:
     has_settings: bool = False
     # It uses the read-only user, or a membership in the owner.
     needs_celldb: bool = False
+    # Part of the error with which PostgreSQL must refuse the export.
+    load_error: str = ""
 
 
 CASES = {
@@ -85,6 +88,16 @@ CASES = {
             "TABLE payments",
         ],
         has_settings=True,
+    ),
+    "shared_schema_of_owner": Case(
+        """CREATE TABLE fees AS SELECT 'public' AS location;
+        CREATE SCHEMA :"USER"; GRANT USAGE ON SCHEMA :"USER" TO {ada}; CREATE TABLE fees AS SELECT 'owner' AS location;
+        GRANT SELECT ON fees, public.fees TO PUBLIC;
+        CREATE FUNCTION public.get_location() RETURNS text SET search_path = "$user", public
+            LANGUAGE sql AS 'TABLE fees'""",
+        ["TABLE fees", "SELECT get_location()", "SET ROLE {ada}", "TABLE fees", "SELECT get_location()"],
+        has_settings=True,
+        load_error="would let other roles than the owner find",
     ),
     "read_only_user": Case(
         f"""{ORDERS} CREATE POLICY all_stores ON orders USING (true);
@@ -201,8 +214,10 @@ def check_copies_of_celldb(servers: Servers, case: Case) -> None:
                 audit.check_copy(f"{kind} into celldb", copy_url, expected)
             if not case.needs_celldb:
                 with servers.create_postgres_database() as copy_url:
-                    servers.run_psql(copy_url, dump)
-                    audit.check_copy(f"{kind} into PostgreSQL", copy_url, expected)
+                    status, messages = capture_load(servers, copy_url, dump)
+                    assert (status != 0) == bool(case.load_error) and case.load_error in messages, messages
+                    if status == 0:
+                        audit.check_copy(f"{kind} into PostgreSQL", copy_url, expected)
         copy_url = audit.run_db_command("restore", name, f"{name}_copy")
         try:
             audit.check_copy("restore", copy_url, expected)

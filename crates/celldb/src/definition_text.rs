@@ -44,7 +44,8 @@ pub fn has_any_word(statement: &str, expected_words: &[&str]) -> bool {
     expected_words.iter().any(|&word| words.contains(word))
 }
 
-/// What replaces `"$user"` in a search path of a copy, whose owner has another name than the source's.
+/// What replaces `"$user"` in a search path of a copy, whose owner has another name than the source's,
+/// where no setting can tell the server that name.
 pub struct UserAlias {
     /// The name of the source's owner.
     pub schema: String,

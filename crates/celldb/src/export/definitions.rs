@@ -8,8 +8,9 @@ use tokio_postgres::{Client, Row};
 
 use super::checks::adapt_checks;
 use super::settings::Settings;
+use super::user_schema::append_alias_expansion;
 use super::{queries, query_catalog};
-use crate::definition_text::list_words;
+use crate::definition_text::{has_any_word, list_words};
 
 /// A statement that creates the object `oid`.
 pub struct Definition {
@@ -22,6 +23,8 @@ pub struct Schema {
     pub before_data: Vec<String>,
     pub after_data: Vec<String>,
     pub refreshes: Vec<String>,
+    /// The materialized views whose refresh may be subject to row security.
+    pub filtered_views: Vec<String>,
 }
 
 pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result<Schema> {
@@ -38,11 +41,12 @@ pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result
     let stubs = read_definitions(client, queries::STUBS, |row| Ok(row.try_get(2)?)).await?;
     if let Some(alias) = &settings.user_alias {
         for Definition { statement, .. } in &mut code {
-            *statement = alias.expand_in_function(statement);
+            append_alias_expansion(statement, alias);
         }
     }
     let names = read_definitions(client, &[queries::CODE_NAMES], |_| Ok(Vec::new())).await?;
     let refreshes = list_refreshes(client, &code, &names).await?;
+    let filtered_views = list_filtered_views(client, &code, &names).await?;
     // The oldest unique index reports a row that violates several.
     indexes.sort_by_key(|index| index.oid);
     code.extend(indexes);
@@ -64,8 +68,10 @@ pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result
         |checks: Vec<Definition>| checks.into_iter().map(|check| check.statement).collect();
     let after_data =
         [into_statements(domain_checks), sort_definitions(code, &stubs)?, into_statements(checks)];
-    let before_data = sort_definitions(objects, &stubs)?;
-    Ok(Schema { before_data, after_data: after_data.concat(), refreshes })
+    let mut before_data = sort_definitions(objects, &stubs)?;
+    let index = before_data.iter().take_while(|text| text.starts_with("CREATE SCHEMA ")).count();
+    before_data.splice(index..index, settings.user_schema_setup.clone());
+    Ok(Schema { before_data, after_data: after_data.concat(), refreshes, filtered_views })
 }
 
 /// Refreshes each populated materialized view after those that it reads, which are emptied again if
@@ -102,6 +108,30 @@ async fn list_refreshes(
         }
     }
     Ok([refreshes, resets].concat())
+}
+
+/// A view is taken to read each table that is a word of its definition or of the code that it needs, and
+/// any table if that code builds statements.
+async fn list_filtered_views(
+    client: &Client,
+    code: &[Definition],
+    names: &[Definition],
+) -> anyhow::Result<Vec<String>> {
+    let mut view_names = Vec::new();
+    for row in query_catalog(client, queries::VIEWS_BESIDE_POLICIES).await? {
+        let (oid, mut words): (Oid, Vec<&str>) = (row.try_get(1)?, row.try_get(2)?);
+        if words.is_empty() {
+            continue;
+        }
+        words.push("execute");
+        let user = Definition { oid, statement: String::new(), required_oids: vec![oid] };
+        let oids = find_required_oids(&[user], &[], code, names);
+        if code.iter().any(|part| oids.contains(&part.oid) && has_any_word(&part.statement, &words))
+        {
+            view_names.push(row.try_get(0)?);
+        }
+    }
+    Ok(view_names)
 }
 
 /// Returns what `objects` and `checks` need among `code`. The body of a function has no

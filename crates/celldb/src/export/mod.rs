@@ -4,24 +4,23 @@
 
 mod checks;
 mod definitions;
+mod materialized_views;
 mod publications;
 mod queries;
 mod restriction;
 mod settings;
+mod user_schema;
 
 use std::io::{BufWriter, Write, stdout};
 use std::pin::pin;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
-use celldb_sql_types::quote_literal;
 use futures_util::TryStreamExt;
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::{Client, Row};
 
-use crate::access_statements::{
-    ACCESS_STATEMENTS, AccessStatement, insert_before_refreshes, quote_with_dollars,
-};
+use crate::access_statements::{ACCESS_STATEMENTS, AccessStatement, insert_before_refreshes};
 use crate::connections::connect_as_operator;
 use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
 use crate::progress::ProgressReporter;
@@ -65,7 +64,7 @@ async fn write_dump(client: &Client, name: &str, output: &mut impl Write) -> any
         generate_statements(client, &position_queries).await?,
         schema.after_data,
         last_statements,
-        list_row_count_checks(client).await?,
+        materialized_views::list_row_checks(client, &schema.filtered_views).await?,
         generate_statements(client, queries::COMMENTS).await?,
         generate_statements(client, publications::QUERIES).await?,
     ]
@@ -109,27 +108,6 @@ async fn list_access_statements(client: &Client, name: &str) -> anyhow::Result<V
         Ok(AccessStatement { kind, subject, statement }.format_statement(true, name))
     };
     rows.iter().map(format_row).collect()
-}
-
-/// A refresh obeys forced policies, whose result can depend on the settings of the session that ran it.
-/// No statement stores given rows in a materialized view, so the load names each that it cannot reproduce.
-async fn list_row_count_checks(client: &Client) -> anyhow::Result<Vec<String>> {
-    let mut statements = Vec::new();
-    for name in generate_statements(client, &[queries::VIEWS_BESIDE_FORCED_POLICIES]).await? {
-        let query = format!("SELECT pg_catalog.count(*) FROM {name}");
-        let row_count: i64 = client.query_one(&query, &[]).await?.try_get(0)?;
-        let body = format!(
-            " DECLARE row_count bigint := ({query}); BEGIN
-    IF row_count OPERATOR(pg_catalog.<>) {row_count} THEN
-        RAISE WARNING 'the materialized view % has % rows in place of {row_count}; it was outdated, or forced row security depends on the settings of its refresh',
-            {}, row_count;
-    END IF;
-END ",
-            quote_literal(&name)
-        );
-        statements.push(format!("DO {}", quote_with_dollars(&body, "count")));
-    }
-    Ok(statements)
 }
 
 /// A catalog of version 1 or 2 can hold an invalid view, with which the dump would not load.

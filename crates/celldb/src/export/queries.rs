@@ -49,6 +49,22 @@ pub const USER_SCHEMAS: &str = "
         EXISTS (SELECT FROM schemas WHERE nspname =
             coalesce(current_setting('celldb.user_schema', true), current_database()) || '_readonly')";
 
+/// Returns an object of the schema `$1`, if another role than the owner can use that schema and the
+/// object hides one that a path with `"$user"` finds. `$2` is the owner's path.
+pub const SHADOWING_NAME: &str = ", members (schema_oid, name) AS (
+        SELECT relnamespace, relname::text FROM relations WHERE relkind NOT IN ('i', 'I')
+        UNION SELECT typnamespace, typname::text FROM types
+        UNION SELECT pronamespace, proname::text FROM functions),
+    paths (path) AS (SELECT $2::text UNION SELECT proconfig::text FROM functions)
+    SELECT format('%I.%I', own.nspname, name)
+    FROM schemas own JOIN members own_member ON own_member.schema_oid = own.oid
+        JOIN members other_member USING (name) JOIN schemas other ON other.oid = other_member.schema_oid
+    WHERE own.nspname::text = $1::text AND other.oid <> own.oid
+        AND EXISTS (SELECT FROM paths WHERE strpos(path, '$user') > 0 AND strpos(path, other.nspname) > 0)
+        AND EXISTS (SELECT FROM pg_catalog.pg_roles r
+            WHERE r.oid >= 16384 AND has_schema_privilege(r.oid, own.oid, 'USAGE'))
+    ORDER BY length(name), name LIMIT 1";
+
 /// Has a row if a stored value can name a view, a function or an index.
 pub const OBJECT_NAME_COLUMNS: &str = "
     SELECT FROM pg_catalog.pg_attribute JOIN relations c ON c.oid = attrelid AND relkind = 'r'
@@ -355,12 +371,13 @@ const MATERIALIZED_VIEWS: &str = r"
 pub const REFRESH_TARGETS: &str = "
     SELECT relation_name, oid, relispopulated FROM relations WHERE relkind = 'm' ORDER BY oid";
 
-/// The populated, readable materialized views, if any table forces row security.
-/// A function can hide which tables they read.
-pub const VIEWS_BESIDE_FORCED_POLICIES: &str = "
-    SELECT relation_name FROM relations WHERE relkind = 'm' AND relispopulated
-        AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
-        AND EXISTS (SELECT FROM relations WHERE relrowsecurity AND relforcerowsecurity) ORDER BY oid";
+/// The populated, readable materialized views, with the names of the tables whose policies apply to
+/// their owners.
+pub const VIEWS_BESIDE_POLICIES: &str = "
+    SELECT relation_name, oid, ARRAY(SELECT t.relname::text FROM relations t
+        WHERE t.relrowsecurity AND (t.relforcerowsecurity OR t.relowner <> v.relowner))
+    FROM relations v WHERE relkind = 'm' AND relispopulated
+        AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid";
 
 const VIEW_STUBS: &str = concat!(
     "SELECT format('CREATE VIEW %s AS SELECT %s', relation_name, outputs), c.oid, ",

@@ -6,7 +6,7 @@ use anyhow::Context;
 use celldb_sql_types::quote_literal;
 use tokio_postgres::Client;
 
-use super::{queries, query_catalog};
+use super::{queries, query_catalog, user_schema};
 use crate::access_statements::format_reader_name;
 use crate::definition_text::UserAlias;
 use crate::stored_settings::{
@@ -33,6 +33,8 @@ END $$";
 pub struct Settings {
     /// What `"$user"` stands for, if the role that loads the dump could change its meaning.
     pub user_alias: Option<UserAlias>,
+    /// It follows the creation of the schemas, if there is a `user_alias`.
+    pub user_schema_setup: Option<String>,
     /// The settings under which checks are evaluated, for the transaction that loads the dump.
     pub load_settings: Vec<String>,
     pub before_schema: Vec<String>,
@@ -87,17 +89,24 @@ pub async fn read_settings(client: &Client, name: &str) -> anyhow::Result<Settin
         query_catalog(client, queries::USER_SCHEMAS).await?.pop().context("expected a row")?;
     let (has_schemas, is_kept, has_reader_schema) =
         (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
+    let has_setting = user_schema::format_setting_test();
     if has_schemas {
         after_schema.push(format_alias_expansion(
             OWNER_NAME,
             &user_schema,
             &get_path(&owner_values),
+            &has_setting,
         ));
     }
     if has_reader_schema {
         let path = get_path(&reader_values);
         let schema = format!("{user_schema}_readonly");
-        after_schema.push(format_alias_expansion(&format_reader_name(name), &schema, &path));
+        after_schema.push(format_alias_expansion(
+            &format_reader_name(name),
+            &schema,
+            &path,
+            &has_setting,
+        ));
     }
     after_schema.retain(|statement| !statement.is_empty());
 
@@ -105,13 +114,21 @@ pub async fn read_settings(client: &Client, name: &str) -> anyhow::Result<Settin
     let create_alias = |is_kept| UserAlias { schema: user_schema.clone(), is_kept };
     let path = create_alias(false).expand_in_path(&get_path(&owner_values));
     let path = if path.trim().is_empty() { "\"\"" } else { &path };
+    let user_alias = has_schemas.then(|| create_alias(is_kept));
+    let user_schema_setup = match &user_alias {
+        Some(alias) => {
+            Some(user_schema::format_setup(client, alias, &get_path(&owner_values)).await?)
+        }
+        None => None,
+    };
     values.extend(owner_values);
     let load_settings = (values.iter())
         .filter(|(name, _)| name.contains('.') || ["intervalstyle", "timezone"].contains(&&***name))
         .map(|(name, value)| format_local_assignment(name, value))
         .chain([format_local_assignment("search_path", &format!("pg_catalog, {path}"))]);
     Ok(Settings {
-        user_alias: has_schemas.then(|| create_alias(is_kept)),
+        user_alias,
+        user_schema_setup,
         load_settings: load_settings.collect(),
         before_schema: is_unicode.then(|| REQUIRE_UNICODE.to_owned()).into_iter().collect(),
         after_schema,

@@ -159,13 +159,11 @@ async fn copy_database(
 ) -> anyhow::Result<()> {
     let target = &connect_to_database(config, url).await?;
     live::check_not_cut_over(source).await.or_else(|error| obstacles.record(error))?;
-    let mut before_data =
+    let before_data =
         Script::parse(&source.dump_section(&snapshot.id, "pre-data").await?, obstacles)?;
     let mut after_data =
         Script::parse(&source.dump_section(&snapshot.id, "post-data").await?, obstacles)?;
-    if let Some(alias) = settings.get_user_alias() {
-        before_data.expand_user_alias(&alias);
-    }
+    settings.keep_user_schema(target).await.or_else(|error| obstacles.record(error))?;
 
     let mut differences = settings.apply_to(target).await?;
     let collations = before_data.collations.iter().chain(&after_data.collations);
@@ -189,7 +187,6 @@ async fn copy_database(
         return Ok(());
     }
 
-    target.batch_execute(&settings.format_alias_expansion()).await?;
     target.batch_execute(&load_settings).await?;
     let digests = snapshot.copy_tables(source, target).await?;
     snapshot.copy_sequences(source, target).await?;

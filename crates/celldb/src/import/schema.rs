@@ -12,7 +12,6 @@ use tokio_postgres::Client;
 use super::differences::{Difference, Obstacles, describe_list};
 use super::source::Source;
 use crate::access_statements::{ACCESS_STATEMENTS, AccessStatement, insert_before_refreshes};
-use crate::definition_text::UserAlias;
 use crate::progress::ProgressReporter;
 
 const ENTRY_SEPARATOR: &str = "\n--\n-- Name: ";
@@ -93,12 +92,6 @@ impl Script {
         let statements = parse_statements(&text).map_err(|error| locate_error(&error, &text))?;
         let statements = statements.iter().map(|parsed| parsed.text.to_owned()).collect();
         Ok(Self { statements, collations })
-    }
-
-    pub fn expand_user_alias(&mut self, alias: &UserAlias) {
-        for statement in &mut self.statements {
-            *statement = alias.expand_in_function(statement);
-        }
     }
 
     /// Adds the roles, owners and privileges of the source, and replaces the policies of the dump,

@@ -1,6 +1,6 @@
 //! Carries over the settings and the locale of the source, and finds what cannot be carried over.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use celldb_sql_types::{quote_identifier, quote_literal};
 use serde::Deserialize;
 use tokio_postgres::Client;
@@ -9,8 +9,8 @@ use tokio_postgres::error::SqlState;
 use super::differences::{Difference, describe_list};
 use super::schema::{CollateClause, Script};
 use super::source::Source;
-use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, UserAlias, has_any_word};
-use crate::stored_settings::{OWNER_NAME, format_alias_expansion, format_stored_setting};
+use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
+use crate::stored_settings::{OWNER_NAME, format_stored_setting, try_store_user_schema};
 
 /// Later queries must not resolve names in a schema that the source's users can write to.
 const SECURE_SEARCH_PATH: &str = "SHOW search_path; SET search_path = pg_catalog";
@@ -98,19 +98,17 @@ impl SourceSettings {
         Ok(result)
     }
 
-    /// Returns `None` unless `"$user"` would name another schema in the copy.
-    pub fn get_user_alias(&self) -> Option<UserAlias> {
+    /// Makes `"$user"` name the schema of the URL's role for the owner of `target`.
+    pub async fn keep_user_schema(&self, target: &Client) -> anyhow::Result<()> {
         let Self { names: Names { role, schemas, .. }, target_name, .. } = self;
-        UserAlias::for_new_owner(role, schemas.contains(role), schemas.contains(target_name))
-            .filter(|_| role != target_name)
-    }
-
-    /// Returns the statement that gives the copy's owner the search path of the URL's role.
-    pub fn format_alias_expansion(&self) -> String {
-        let paths = self.settings.iter().filter(|setting| setting.name == "search_path");
-        paths
-            .map(|path| format_alias_expansion(OWNER_NAME, &self.names.role, &path.value))
-            .collect()
+        let is_needed =
+            role != target_name && (schemas.contains(role) || schemas.contains(target_name));
+        ensure!(
+            !is_needed || try_store_user_schema(target, role).await?,
+            "\"$user\" would stand for the schema {target_name} instead of {role}; \
+             finish the cell's upgrade, or name the database {role}"
+        );
+        Ok(())
     }
 
     /// Returns a text that changes with any value that [`Self::apply_to`] stores.
@@ -131,11 +129,7 @@ impl SourceSettings {
                 && differences.iter().all(|difference| difference.name != *name)
         };
         let assignments = self.settings.iter().filter(is_selected).map(|setting| {
-            let value = match self.get_user_alias().filter(|_| setting.name == "search_path") {
-                Some(alias) => alias.expand_in_path(&setting.value),
-                None => setting.value.clone(),
-            };
-            let (name, value) = (quote_literal(&setting.name), quote_literal(&value));
+            let (name, value) = (quote_literal(&setting.name), quote_literal(&setting.value));
             format!("SELECT pg_catalog.set_config({name}, {value}, false);")
         });
         assignments.collect()

@@ -4,12 +4,11 @@
 use celldb_config::RegionConfig;
 use celldb_sql_types::quote_literal;
 use tokio_postgres::Client;
-use tokio_postgres::error::SqlState;
 
 use crate::definition_text::UserAlias;
 use crate::sql_client::connect_to_database;
 use crate::stored_settings::{
-    DEFAULT_SEARCH_PATH, USER_SCHEMA_SETTING, format_alias_expansion, format_stored_setting,
+    DEFAULT_SEARCH_PATH, USER_SCHEMA_SETTING, format_alias_expansion, try_store_user_schema,
 };
 
 const PREPARE_SESSION: &str = "SET check_function_bodies = off; SET search_path = pg_catalog";
@@ -62,7 +61,9 @@ pub async fn replace_user_alias(
         }
         let role_name = format!("{}::text", quote_literal(row.get(0)));
         let path = row.get::<_, Option<&str>>(2).unwrap_or(DEFAULT_SEARCH_PATH);
-        client.batch_execute(&format_alias_expansion(&role_name, row.get(1), path)).await?;
+        client
+            .batch_execute(&format_alias_expansion(&role_name, row.get(1), path, "false"))
+            .await?;
     }
     Ok(())
 }
@@ -77,9 +78,5 @@ async fn store_user_schema(client: &Client, source_name: &str, name: &str) -> an
     if !client.query_one(HAS_USER_SCHEMA, &[&source_name, &name]).await?.get::<_, bool>(0) {
         return Ok(false);
     }
-    match client.batch_execute(&format_stored_setting(None, USER_SCHEMA_SETTING, source_name)).await
-    {
-        Err(error) if error.code() == Some(&SqlState::FEATURE_NOT_SUPPORTED) => Ok(false),
-        result => Ok(result.map(|()| true)?),
-    }
+    try_store_user_schema(client, source_name).await
 }
