@@ -14,6 +14,6 @@ At first the variants compared as unequal, and an independent tester (a model) g
 
 **Rejected.** A mark on each new definition, with the new rule. A new partition's index would differ from its old parent's, so queries would stop using one of them, and each step of DDL that stores an expression again would have to rebuild its index.
 
-**Open.** Those tables keep the difference.
+**Open.** Those tables keep the difference. The rules differ only where the old one finds nothing, which suggested three more fixes, none of them built. Searching the index's null entries too would make each look-up in a sparse index a scan. Using the new rule in statements while the index keeps the old one would make the answer depend on the plan. Refusing documents on which the rules differ would reject rows that PostgreSQL stores.
 
 **Tests.** `json_path_of_an_indexed_table_follows_only_the_last_repeated_key`, and the section `repeated json keys` of `uncommon_statements.sql`.

@@ -14,7 +14,7 @@
 | `HAVING true` without aggregates evaluated `WHERE` | The only group read its rows | It reads none |
 | A constant date after the year 294276 got 22008 beside a timestamp | The comparison casts it | 0A000. A column with such a date still gets 22008 |
 | `Key (orderId)=` lacked its quotes | | The names of keys are quoted |
-| `array_append(ARRAY[price], '1.005')` did not round | An array of a domain has its base type | The array's constructor, `array_agg` or subquery determines the modifier of an untyped argument. An array that comes through a column or a variable does not, nor does an expression of a table |
+| `array_append(ARRAY[price], '1.005')` did not round | An array of a domain has its base type | The array's constructor, `array_agg` or subquery determines the modifier of an untyped argument. Columns of subqueries and views, and fields of `record` variables, pass it on |
 | `unnest(record_variable.items)` had one column | The variable lost the relation of the elements | Its fields keep it |
 | `CREATE TABLE AS` refused a value that violates a `NOT VALID` check of its domain | The insert checked each column | A table that its query fills skips that |
 | A loop could truncate or rewrite the table of its query | Only a locking query noticed | 55006, as in PostgreSQL |
@@ -23,6 +23,10 @@
 
 **Open.** PostgreSQL sends a notice at once, and celldb when its statement ends. A statement can run again after a conflict or a takeover, and a client would then get its notices twice, or from a discarded run. Forbidding that after the first notice would turn statements that succeed into 40001. Suppressing the notices that a repetition has in common with the first run is not enough: one that reports an id or a balance differs, and the client would have both. A notice could leave early only from a run that can never be repeated. Outside a block there is none, because a takeover repeats it, and inside one a statement still runs again after another session's DDL. `late_notice.py` shows the difference.
 
-These valid constructs of PostgreSQL's regression tests still fail with another code than 0A000: a call written as a column (`t.count`), `SFUNC = f(arguments)`, the types of `information_schema`, `tid[]`, `ctid` of a system table, the casts between `oidvector` and `regtype[]` and from `numeric` to `pg_lsn`, a whole row as a partition key, `pg_get_viewdef(oid, integer)` and the unit `millenniums`.
+An array of a domain still loses its modifier in another call, a `CASE` or a polymorphic parameter (`known_issue_domain_array_from_a_call_does_not_round_a_literal`), and in an expression of a table, whose stored values must not change. Following the calls was tried on paper and dropped: after its conversion, an untyped literal cannot be told from one with a cast to the base type, which ends the rounding. That needs a type for the array.
 
-**Tests.** `tests/conformance/definition/uncommon_statements.sql` and `names_the_features_of_valid_statements_that_it_lacks`.
+**The last constructs** of PostgreSQL's regression tests. `pg_get_viewdef(oid, integer)` and the unit `millenniums` work. These give 0A000: a call written as a column (`t.count`), `SFUNC = f(arguments)`, the types of `information_schema`, `tid[]`, `ctid` of a system table, casts between a vector and an array or from `numeric` to `pg_lsn`, and a whole row as a key.
+
+**Settings.** `current_setting('max_connections', true)` was null. It now has the cell's limit for one database and gateway, and `block_size`, `data_checksums`, `fsync`, `max_function_args`, `password_encryption` and `track_commit_timestamp` have their true values. The others stay null. PostgreSQL's defaults were rejected for them, because a program would size a pool or a timeout by a number that describes nothing, and null is what the second argument asks for if a setting does not exist.
+
+**Tests.** `tests/conformance/definition/uncommon_statements.sql` `names_the_features_of_valid_statements_that_it_lacks`, `names_the_rare_constructs_that_it_lacks`, `domain_array_from_a_column_or_a_variable_rounds_a_literal` and `enforces_connection_and_message_limits`.

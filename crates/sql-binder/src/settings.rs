@@ -45,6 +45,9 @@ const fn define_reported(name: &'static str, default: &'static str, kind: Kind) 
     Definition { name, default, kind, is_reported: true }
 }
 
+/// A session reports the `max_database_connections` of its cell.
+pub const MAX_CONNECTIONS_SETTING: &str = "max_connections";
+
 pub const ISOLATION_LEVEL_NAMES: [&str; 4] =
     ["read uncommitted", "read committed", "repeatable read", "serializable"];
 const ISOLATION_KIND: Kind = Kind::Enum(&ISOLATION_LEVEL_NAMES);
@@ -142,6 +145,13 @@ pub static DEFINITIONS: &[Definition] = &[
     define("max_replication_slots", "16", Kind::ReadOnly),
     define("wal_level", "logical", Kind::ReadOnly),
     define("server_version_num", "150000", Kind::ReadOnly),
+    define("block_size", "4096", Kind::ReadOnly),
+    define("data_checksums", "on", Kind::ReadOnly),
+    define("fsync", "on", Kind::ReadOnly),
+    define(MAX_CONNECTIONS_SETTING, "2000", Kind::ReadOnly),
+    define("max_function_args", "100", Kind::ReadOnly),
+    define("password_encryption", "scram-sha-256", Kind::Supported(&[])),
+    define("track_commit_timestamp", "off", Kind::ReadOnly),
 ];
 
 /// The names in PostgreSQL 15's `pg_settings`, in lowercase.

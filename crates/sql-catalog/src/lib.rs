@@ -115,6 +115,9 @@ const INTERNAL_TYPE_NAMES: &str = "any anycompatiblemultirange anycompatiblenona
     pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_mcv_list pg_ndistinct \
     table_am_handler trigger tsm_handler";
 
+const INFORMATION_SCHEMA_DOMAINS: [&str; 5] =
+    ["cardinal_number", "character_data", "sql_identifier", "time_stamp", "yes_or_no"];
+
 #[derive(Clone, Debug)]
 pub struct Catalog {
     objects: Arc<IdMap<Entry>>,
@@ -272,8 +275,11 @@ impl Catalog {
             if !type_name.is_array {
                 return Ok((named_type, modifier));
             }
-            let array_type = named_type.get_array_type().ok_or_else(|| {
-                sql_error!(UNDEFINED_OBJECT, "type \"{}[]\" does not exist", type_name.name)
+            let array_type = named_type.get_array_type().ok_or_else(|| match named_type {
+                Type::Tid | Type::Int2Vector | Type::OidVector => {
+                    SqlError::unsupported(format!("an array of {named_type}"))
+                }
+                _ => sql_error!(UNDEFINED_OBJECT, "type \"{}[]\" does not exist", type_name.name),
             })?;
             Ok((array_type, modifier))
         };
@@ -308,6 +314,11 @@ impl Catalog {
             if Type::is_unsupported_name(&name.name) {
                 return Err(SqlError::unsupported(format!("type {}", name.name)));
             }
+        }
+        if name.schema.as_deref() == Some("information_schema")
+            && INFORMATION_SCHEMA_DOMAINS.contains(&name.name.as_str())
+        {
+            return Err(SqlError::unsupported(format!("type {name}")));
         }
         self.check_schema_exists(name)?;
         match self.find_type(name) {

@@ -18,7 +18,7 @@ pub struct ResultColumn {
     /// The table or view that the column comes from, or 0.
     pub table_oid: u32,
     pub column_number: i16,
-    /// The relation that defines the elements of an array of rows, which has no type of its own. Only
+    /// The relation or the domain that defines the elements of an array without a type of its own. Only
     /// the statements of functions set it, for the `record` variables that receive their rows.
     pub element_relation_id: Option<Oid>,
     /// The fields of a named row type, or of the elements of an array of one. Only

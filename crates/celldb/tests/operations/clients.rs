@@ -32,6 +32,9 @@ async fn enforces_connection_and_message_limits() {
     let _third_client = connect(second_url).await.unwrap();
     assert_eq!(connect(second_url).await.err().as_deref(), Some("53300"));
 
+    let row = clients[0].query_one("SELECT current_setting('max_connections', true)", &[]).await;
+    assert_eq!(row.unwrap().get::<_, Option<&str>>(0), Some("2"));
+
     let value = "x".repeat(20 << 20);
     let row = clients[0].query_one("SELECT $1::text", &[&value]).await.unwrap();
     assert!(row.get::<_, &str>(0) == value);

@@ -554,6 +554,10 @@ impl SessionServer {
             .and_then(|()| {
                 Context::new(receipt_key.session, &request.state, Rc::clone(&self.links))
             })
+            .inspect(|context| {
+                context.settings.borrow_mut().max_connection_count =
+                    self.shared.max_connection_count
+            })
             .map(Rc::new)
             .inspect_err(|error| {
                 // The first request of a session commits nothing.

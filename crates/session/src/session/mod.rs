@@ -82,6 +82,7 @@ pub struct SharedState {
     /// The database and the key of each session that has temporary objects.
     temporary_owners: RefCell<FxHashSet<(DatabaseId, SessionKey)>>,
     pub reader: RefCell<Weak<ReaderClient>>,
+    pub max_connection_count: u32,
 }
 
 impl SharedState {
@@ -93,6 +94,7 @@ impl SharedState {
             accounts: RefCell::default(),
             temporary_owners: RefCell::default(),
             reader: RefCell::default(),
+            max_connection_count: settings.max_database_connections,
         }
     }
 

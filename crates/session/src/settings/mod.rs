@@ -8,7 +8,8 @@ use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::{IsolationLevel, SessionState, StateChange, TransactionModes};
 use celldb_sql_binder::SettingDescription;
 use celldb_sql_binder::settings::{
-    DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, normalize_value, parse_timeout,
+    DEFINITIONS, ISOLATION_LEVEL_NAMES, MAX_CONNECTIONS_SETTING, find_definition, normalize_value,
+    parse_timeout,
 };
 pub use celldb_sql_binder::settings::{
     create_unknown_setting_error, format_bool, get_display_name, parse_bool,
@@ -64,6 +65,8 @@ pub struct Settings {
     reported: Option<Rc<Values>>,
     /// The modes of the open transaction.
     pub transaction_modes: Option<TransactionModes>,
+    /// The `max_database_connections` of the cell.
+    pub max_connection_count: u32,
 }
 
 impl Values {
@@ -241,6 +244,7 @@ impl Settings {
             committed: values,
             reported: None,
             transaction_modes: None,
+            max_connection_count: 0,
         })
     }
 
@@ -284,6 +288,7 @@ impl Settings {
             }
             "transaction_read_only" => Some(format_bool(modes.is_read_only)),
             "transaction_deferrable" => Some(format_bool(modes.is_deferrable)),
+            MAX_CONNECTIONS_SETTING => Some(self.max_connection_count.to_string()),
             _ => self.current.find_value(name).map(str::to_owned),
         }
     }

@@ -257,8 +257,12 @@ impl Binder<'_> {
         }
         let Some(cast) = find_any_cast(source, target).filter(|cast| cast.context <= context)
         else {
+            let is_valid = is_explicit && is_unsupported_cast(source, target);
             let (source, target) = (self.format_type(source), self.format_type(target));
-            return Err(sql_error!(CANNOT_COERCE, "cannot cast type {source} to {target}"));
+            return Err(match is_valid {
+                true => SqlError::unsupported(format!("a cast from {source} to {target}")),
+                false => sql_error!(CANNOT_COERCE, "cannot cast type {source} to {target}"),
+            });
         };
         let callee = (!cast.is_relabel || !keeps_modifier).then(|| {
             let has_name = is_object_name(source) || is_object_name(target);
@@ -373,4 +377,14 @@ pub(super) fn check_comparable(data_type: Type) -> SqlResult<()> {
         UNDEFINED_FUNCTION,
         "could not identify a comparison operator for type {data_type}"
     ))
+}
+
+/// Returns whether only PostgreSQL converts `source` to `target`, given that celldb does not.
+fn is_unsupported_cast(source: Type, target: Type) -> bool {
+    matches!(
+        (source, target),
+        (Type::Numeric, Type::PgLsn)
+            | (Type::Int2Vector | Type::OidVector, Type::Array(_))
+            | (Type::Array(_), Type::Int2Vector | Type::OidVector)
+    )
 }

@@ -1,6 +1,6 @@
 //! Binding of the constraints of a domain, as a call that returns the value or fails.
 
-use celldb_sql_catalog::{Domain, TypeDescriptor};
+use celldb_sql_catalog::{Domain, Oid, TypeDescriptor};
 use celldb_sql_types::{CastContext, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type};
 
 use super::call::get_types;
@@ -44,7 +44,8 @@ impl<'a> Binder<'a> {
         resolved: &ResolvedCall,
     ) -> SqlResult<Vec<Expr>> {
         use Type::{AnyArray, AnyCompatible, AnyCompatibleArray, AnyElement, Unknown};
-        if !self.has_nominal_array || self.is_in_table_expression() {
+        let may_have_domain = self.has_nominal_array || !self.row_array_parameters.is_empty();
+        if !may_have_domain || self.is_in_table_expression() {
             return Ok(arguments);
         }
         let declared_types = resolved.function.parameter_types.iter();
@@ -72,9 +73,14 @@ impl<'a> Binder<'a> {
     pub(super) fn erase_element_domain(&self, value: Expr) -> Expr {
         let data_type = value.data_type;
         let is_rounded = matches!(data_type, Type::Array(_))
-            && (self.find_common_domain(vec![&value]))
-                .is_some_and(|domain| domain.type_modifier != NO_TYPMOD);
+            && self.find_rounding_domain_id(vec![&value]).is_some();
         if is_rounded { Expr::new(ExprKind::Coalesce(vec![value]), data_type) } else { value }
+    }
+
+    /// Returns the domain of the elements of all `arrays`, if it rounds or pads them.
+    pub(super) fn find_rounding_domain_id(&self, arrays: Vec<&Expr>) -> Option<Oid> {
+        let domain = self.find_common_domain(arrays)?;
+        (domain.type_modifier != NO_TYPMOD).then_some(domain.id)
     }
 
     /// Returns the domain of all `values`, or of their elements. An array of a domain has no type of
@@ -83,6 +89,9 @@ impl<'a> Binder<'a> {
         let find_domain = |value: &Expr| match &value.kind {
             _ if !matches!(value.data_type, Type::Array(_)) => {
                 self.catalog.find_type_domain(value.get_type())
+            }
+            ExprKind::Column(_) | ExprKind::Parameter(_) => {
+                self.catalog.get_object(self.find_recorded_element_id(value)?)?.as_domain()
             }
             ExprKind::ArrayQuery(query) => {
                 self.catalog.find_type_domain(query.columns[0].get_type())

@@ -169,14 +169,9 @@ impl Binder<'_> {
         }
         let name = array.get_callee().map(Callee::get_name);
         let parts = match &array.kind {
-            ExprKind::Column(column) => {
-                let mut arrays = self.row_arrays.iter();
-                let is_same = |other: &ColumnRef| {
-                    (other.source, other.field) == (column.source, column.field)
-                };
-                return arrays.find(|(other, _)| is_same(other)).map(|&(_, id)| id);
+            ExprKind::Column(_) | ExprKind::Parameter(_) => {
+                return self.find_recorded_element_id(array);
             }
-            ExprKind::Parameter(index) => return self.row_array_parameters.get(index).copied(),
             ExprKind::ArrayQuery(query) => {
                 return query.columns[0].nominal_oid.map(get_row_type_owner);
             }
@@ -200,6 +195,20 @@ impl Binder<'_> {
         self.find_common_relation(parts)
     }
 
+    /// Returns the entry of [`Self::list_element_relations`] for the column or the variable `array`.
+    pub(super) fn find_recorded_element_id(&self, array: &Expr) -> Option<Oid> {
+        match &array.kind {
+            ExprKind::Column(column) => {
+                let is_same = |other: &ColumnRef| {
+                    (other.source, other.field) == (column.source, column.field)
+                };
+                self.row_arrays.iter().find(|(other, _)| is_same(other)).map(|&(_, id)| id)
+            }
+            ExprKind::Parameter(index) => self.row_array_parameters.get(index).copied(),
+            _ => None,
+        }
+    }
+
     /// Returns the relation that defines all rows, and the elements of all arrays, among `values`.
     pub(super) fn find_common_relation(&self, values: Vec<&Expr>) -> Option<Oid> {
         let has_rows = |value: &&Expr| {
@@ -213,12 +222,13 @@ impl Binder<'_> {
         ids.all(|id| id == Some(first_id)).then_some(first_id)
     }
 
-    /// Returns the result of [`Self::find_element_relation`] for each column of `query`.
+    /// Returns the result of [`Self::find_element_relation`] for each column of `query`, or that of
+    /// [`Self::find_rounding_domain_id`] for an array of scalars.
     pub(super) fn list_element_relations(&self, query: &Query) -> Vec<Option<Oid>> {
-        let find_relation = |(index, column): (usize, &ResultColumn)| {
-            let outputs =
-                (column.data_type == Type::RECORD_ARRAY).then(|| query.list_outputs(index));
-            self.find_common_relation(outputs?)
+        let find_relation = |(index, column): (usize, &ResultColumn)| match column.data_type {
+            Type::RECORD_ARRAY => self.find_common_relation(query.list_outputs(index)),
+            Type::Array(_) => self.find_rounding_domain_id(query.list_outputs(index)),
+            _ => None,
         };
         query.columns.iter().enumerate().map(find_relation).collect()
     }

@@ -34,6 +34,13 @@ impl Binder<'_> {
         };
         let range = match ranges[..] {
             [range] => range,
+            [] if self
+                .get_scope()
+                .get_ranges()
+                .any(|range| matches!(range.kind, RangeKind::Computed(_))) =>
+            {
+                return Err(SqlError::unsupported("the ctid of a system table or a sequence"));
+            }
             [] => return Err(sql_error!(UNDEFINED_COLUMN, "column \"ctid\" does not exist")),
             _ => {
                 return Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"ctid\" is ambiguous"));

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Catalog, ColumnId, Oid, Table, get_row_type_oid};
+use celldb_sql_catalog::{
+    Catalog, ColumnId, Function, Oid, Table, ValueType, get_row_type_oid, get_row_type_owner,
+};
 use celldb_sql_parser::ast::procedural::NamePriority;
 use celldb_sql_parser::ast::{self, Position, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
-use super::call::create_record;
+use super::call::{create_record, find_built_in_signature};
 use super::lookup::list_relations_without_column;
 use super::variable::Referent;
 use super::{Binder, NameUse, ReferenceKind, row_identifier};
@@ -475,10 +477,28 @@ impl Binder<'_> {
                 Err(SqlError::unsupported(format!("the system column {name}")))
             }
             None => Err(sql_error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")),
+            Some(table)
+                if self
+                    .find_query_range(table)
+                    .is_some_and(|range| self.is_row_function(name, range)) =>
+            {
+                Err(SqlError::unsupported("a function call written as a column")
+                    .with_hint(format!("Write {name}({}).", table.name)))
+            }
             Some(table) => {
                 Err(sql_error!(UNDEFINED_COLUMN, "column {}.{name} does not exist", table.name))
             }
         }
+    }
+
+    /// Returns whether a function `name` takes the whole row of `range` as its only argument.
+    fn is_row_function(&self, name: &str, range: &Range) -> bool {
+        let row_type = range.row_type_oid.map(|oid| ValueType::Row(get_row_type_owner(oid)));
+        let takes_row = |function: &&Function| {
+            function.get_inputs().map(|input| Some(input.value_type)).eq([row_type])
+        };
+        find_built_in_signature(name, &[Type::Record]).is_some()
+            || self.catalog.find_functions(&QualifiedName::new(name)).iter().any(takes_row)
     }
 
     /// Returns the range `name` with all columns of its whole row, which depends on none of them.

@@ -53,6 +53,7 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("pg_get_indexdef", &[OidType, Int4, Bool], Text, get_index_definition),
     define("pg_get_viewdef", &[OidType], Text, get_view_definition),
     define("pg_get_viewdef", &[OidType, Bool], Text, get_view_definition),
+    define("pg_get_viewdef", &[OidType, Int4], Text, get_view_definition),
     define("pg_get_viewdef", &[Text], Text, get_view_definition),
     define("pg_get_viewdef", &[Text, Bool], Text, get_view_definition),
     define("pg_get_triggerdef", &[OidType], Text, get_trigger_definition),

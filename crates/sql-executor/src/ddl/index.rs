@@ -78,6 +78,11 @@ impl SchemaEditor<'_> {
         definition: &IndexKeyDefinition,
     ) -> SqlResult<IndexKey> {
         let value = match &definition.value.kind {
+            ExprKind::Column { table: None, name }
+                if *name == table.name && resolve_column(table, name).is_err() =>
+            {
+                return Err(SqlError::unsupported("a whole row as a key"));
+            }
             ExprKind::Column { table: None, name } => {
                 IndexKeyValue::Column(resolve_column(table, name)?.id)
             }

@@ -151,3 +151,34 @@ fn cast_of_a_domain_array_ends_the_rounding_of_literals() {
         assert_eq!(session.query_rows(&query), ["{1.01,1.005}"], "{array}");
     }
 }
+
+#[test]
+fn domain_array_from_a_column_or_a_variable_rounds_a_literal() {
+    let mut session = TestSession::new(
+        "CREATE DOMAIN price AS numeric(5, 2);
+         CREATE TABLE products (amount price); INSERT INTO products VALUES (1.01);
+         CREATE VIEW prices AS SELECT array_agg(amount) AS list FROM products;
+         CREATE FUNCTION append_price() RETURNS text LANGUAGE plpgsql AS $$ DECLARE found_row record; BEGIN
+             SELECT * INTO found_row FROM prices; RETURN array_append(found_row.list, '1.005');
+         END $$",
+    );
+    let append = "SELECT array_append(list, '1.005')::text FROM";
+    for (query, expected) in [
+        (format!("{append} prices"), "{1.01,1.01}"),
+        (format!("{append} (SELECT ARRAY[amount] AS list FROM products) lists"), "{1.01,1.01}"),
+        (format!("WITH lists AS (TABLE prices UNION TABLE prices) {append} lists"), "{1.01,1.01}"),
+        ("SELECT append_price()".to_owned(), "{1.01,1.01}"),
+        (format!("{append} (SELECT list::numeric[] FROM prices) lists"), "{1.01,1.005}"),
+        (format!("{append} (TABLE prices UNION SELECT ARRAY[1.01]) lists"), "{1.01,1.005}"),
+    ] {
+        assert_eq!(session.query_rows(&query), [expected], "{query}");
+    }
+}
+
+/// PostgreSQL rounds the last element to 2.01.
+#[test]
+fn known_issue_domain_array_from_a_call_does_not_round_a_literal() {
+    let mut session = TestSession::new("CREATE DOMAIN price AS numeric(5, 2)");
+    let query = "SELECT array_append(array_append(ARRAY[1::price], '1.005'), '2.005')::text";
+    assert_eq!(session.query_rows(query), ["{1.00,1.01,2.005}"]);
+}

@@ -185,9 +185,49 @@ fn names_the_features_of_valid_statements_that_it_lacks() {
 }
 
 #[test]
+fn names_the_rare_constructs_that_it_lacks() {
+    let mut session = TestSession::new(
+        "CREATE TABLE item (id int); CREATE FUNCTION get_id(item) RETURNS int RETURN $1.id",
+    );
+    for statement in [
+        "SELECT item.count FROM item",
+        "SELECT (item).row_to_json FROM item",
+        "SELECT item.get_id FROM item",
+        "CREATE AGGREGATE total(int) (SFUNC = int4pl(int, int), STYPE = int)",
+        "SELECT 1::information_schema.cardinal_number",
+        "CREATE TABLE answer (value information_schema.yes_or_no)",
+        "SELECT '{}'::tid[]",
+        "SELECT ctid FROM pg_class",
+        "SELECT proargtypes::regtype[] FROM pg_proc",
+        "SELECT ARRAY['int4'::regtype]::oidvector",
+        "SELECT pg_lsn(1::numeric)",
+        "CREATE TABLE part (id int) PARTITION BY LIST ((part))",
+    ] {
+        assert_unsupported(&mut session, statement);
+    }
+    for statement in ["SELECT item.length FROM item", "SELECT other.get_id FROM (SELECT 1) other"] {
+        assert_eq!(session.run_sql(statement).unwrap_err().state.to_string(), "42703");
+    }
+    session.query_rows("CREATE VIEW one AS SELECT 1 AS id");
+    let query = "SELECT pg_get_viewdef('one'::regclass, 30), (interval '2 millenniums')::text";
+    assert_eq!(session.query_rows(query), [" SELECT 1 AS id;,2000 years"]);
+}
+
+#[test]
+fn reports_the_settings_of_postgres_that_have_a_meaning() {
+    let mut session = TestSession::new("CREATE TABLE item (id int)");
+    for (name, expected) in
+        [("max_function_args", "100"), ("password_encryption", "scram-sha-256"), ("fsync", "on")]
+    {
+        let query = format!("SELECT current_setting('{name}', true)");
+        assert_eq!(session.query_rows(&query), [expected]);
+    }
+}
+
+#[test]
 fn probes_for_missing_features_return_null() {
     let mut session = TestSession::new("CREATE TABLE item (id int)");
-    for probe in ["current_setting('max_connections', true)", "to_regtype('event_trigger')"] {
+    for probe in ["current_setting('bgwriter_delay', true)", "to_regtype('event_trigger')"] {
         assert_eq!(session.query_rows(&format!("SELECT 1 WHERE {probe} IS NULL")), ["1"]);
     }
 }

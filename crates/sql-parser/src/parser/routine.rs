@@ -175,8 +175,15 @@ impl Parser<'_> {
             let option = parser.parse_label()?;
             parser.accept("=");
             match option.as_str() {
-                "sfunc" => transition_function = Some(parser.parse_name_from(Self::parse_label)?),
-                "finalfunc" => final_function = Some(parser.parse_name_from(Self::parse_label)?),
+                "sfunc" | "finalfunc" => {
+                    let function = if option == "sfunc" {
+                        &mut transition_function
+                    } else {
+                        &mut final_function
+                    };
+                    *function = Some(parser.parse_name_from(Self::parse_label)?);
+                    parser.refuse(&["("], "a list of arguments after an aggregate's function")?;
+                }
                 "stype" => state_type = Some(parser.parse_type_name()?),
                 "initcond" => initial_state = Some(parser.parse_option_value()?),
                 "mstype" | "combinefunc" | "mfinalfunc" | "minvfunc" | "msfunc" => {

@@ -61,7 +61,7 @@ impl Field {
             b"year" | b"years" | b"y" | b"yr" | b"yrs" => Year,
             b"decade" | b"decades" | b"dec" | b"decs" => Decade,
             b"century" | b"centuries" | b"c" | b"cent" => Century,
-            b"millennium" | b"millennia" | b"mil" | b"mils" => Millennium,
+            b"millennium" | b"millenniums" | b"millennia" | b"mil" | b"mils" => Millennium,
             b"timezone" => Timezone,
             b"timezone_hour" => TimezoneHour,
             b"timezone_minute" => TimezoneMinute,
