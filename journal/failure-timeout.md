@@ -66,3 +66,5 @@ No group was taken over without a fault: in two runs of 40 s at that load with `
 The 1.5 s before a repair let a group move to an owner with better links. That cannot help if no log node hears a quorum of its members, so the wait is then 0.5 s, in which a crashed process can restart. In three runs with `--fault zone-plus-one`, the repairs began after 1.07-1.14 s and ended by 1.18 s. The longest payments took 2.21, 2.33 and 2.51 s, against 3.75 s before. The second after the repair has not been broken down at that load.
 
 One later run at 1,000 requests/s, with the node frozen, took 0.61 s to detect it, 0.51 s to wait, 0.06 s to repair 43 groups, 0.18 s until their owner had the new map, and 0.02 s to take over. The longest payment took 1.64 s. Without the wait, a pause of 0.7 s would start page copies in a cell that has lost a zone, and machines with steal time may pause for that long. So the wait stays. An owner that asked for the map as soon as a repair fences it would save up to 0.2 s; that is not built.
+
+Two runs with 18 log nodes, 64 groups and 1,000 cached requests/s had longest payments of 1.29 and 1.35 s, and the usual latency in the next second, beside the page copies. Three runs on a busier machine, at twice the rate and with the default pools, resumed their writes after 1.2-1.6 s. They were 0.6-1.6 s behind before the fault, and 1.1-2.8 s behind three seconds after the repair. So what follows the repair is a backlog that a full pool drains slowly, and no further wait. The owners' wait for the map took 0.05-0.25 s there.

@@ -113,6 +113,21 @@ fn hits_on_a_prefetched_batch_do_not_end_the_prefetching() {
 }
 
 #[test]
+fn known_issue_bulk_insert_of_volatile_keys_fetches_one_leaf_at_a_time() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE codes (code text PRIMARY KEY);
+             INSERT INTO codes SELECT repeat(md5(n::text), 24) FROM generate_series(1, 5000) n",
+        );
+        // The keys are volatile, but the same in every run.
+        let insert = "INSERT INTO codes SELECT md5((-n - floor(random()))::text)
+            FROM generate_series(1, 300) n";
+        let (fetch_count, page_count) = count_fetches(&fixture.take_over(), insert);
+        assert!(fetch_count > 200, "{fetch_count} fetches of {page_count} pages");
+    });
+}
+
+#[test]
 fn bulk_insert_reports_the_error_of_its_first_failing_row() {
     run_test(|fixture| {
         let mut fixture = create_items(&fixture, "", 2000, 100);

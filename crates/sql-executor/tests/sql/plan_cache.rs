@@ -74,6 +74,17 @@ fn evicts_only_unused_plans() {
 }
 
 #[test]
+fn known_issue_statements_that_exceed_the_cache_are_compiled_at_every_use() {
+    let (cache, database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
+    let prepare =
+        |number| cache.prepare(&format!("SELECT {number}"), &[], &database.catalog).unwrap();
+    let plans = Vec::from_iter((0..1000).map(|number| Arc::downgrade(&prepare(number))));
+    assert!(plans.iter().any(|plan| plan.strong_count() > 0));
+    let is_hit = |&number: &usize| plans[number].as_ptr() == Arc::as_ptr(&prepare(number));
+    assert_eq!((0..plans.len()).filter(is_hit).count(), 0);
+}
+
+#[test]
 fn statements_that_differ_in_literals_share_a_plan() {
     let (cache, database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
     let template = "SELECT name, (amount * @.5)::numeric(5, 1), concat('@', id) FROM t WHERE id >= @ AND name <> 'x@' ORDER BY 2, 1 LIMIT 1";
