@@ -46,12 +46,26 @@ fn commit_of_a_large_document_is_published_without_a_yield() {
 fn large_key_is_hashed_without_a_yield() {
     run_preempted_test(|fixture| {
         fixture.connect().run_all(
-            "CREATE TABLE carts (name text PRIMARY KEY, version int, note text, item_ids jsonb);
+            "CREATE TABLE carts (name text PRIMARY KEY, version int, item_ids int[]);
              CREATE INDEX ON carts (item_ids);
-             INSERT INTO carts SELECT id, 0, '', to_jsonb(ARRAY(SELECT generate_series(id, 5000)))
-             FROM generate_series(1, 4) id",
+             INSERT INTO carts SELECT id, 0, ARRAY(SELECT generate_series(id, 15000))
+             FROM generate_series(1, 2) id;
+             INSERT INTO carts SELECT generate_series(3, 500);
+             CREATE FUNCTION renew(cart text) RETURNS void LANGUAGE sql
+                 AS 'UPDATE carts SET version = version * 2 + 1 WHERE name = cart'",
         );
-        update_concurrently(&fixture, "note = note || 'a'");
+        let ([writer], reader) = (fixture.begin("BEGIN"), fixture.connect());
+        writer.run_all("SELECT renew('1')");
+        fixture.connect().run_all("SELECT renew('2')");
+        // The commit hashes the keys of the other row, and a transaction begins at each of its yields.
+        let reads = spawn_local(run_coroutine(move || {
+            for _ in 0..20 {
+                reader.run_all("BEGIN; SELECT version FROM carts WHERE name = '3'; ROLLBACK");
+                block_on(yield_now());
+            }
+        }));
+        assert_eq!(writer.run("COMMIT"), "COMMIT");
+        block_on(reads).unwrap();
     });
 }
 
