@@ -204,10 +204,11 @@ def check_failed_cutover_permits_writes(servers: Servers) -> None:
                 process = migration.start_import("--follow", "--cutover", programs=programs)
                 errors = process.communicate()[1]
             assert process.returncode == expected_status and not migration.has_target(), errors
-            # This waits for the end of the import's session.
+            # This waits for the end of the import's session, and takes the lock with which the next run begins.
             migration.run_on_source(
                 """SELECT pg_advisory_xact_lock(classid::bigint << 32 | objid::bigint)
                 FROM pg_locks WHERE locktype = 'advisory';
+                SELECT pg_advisory_lock(hashtextextended(nspname, 0)) FROM pg_namespace WHERE nspname ~ '^celldb_import';
                 INSERT INTO payments VALUES (2); CREATE VIEW added AS SELECT 1; DROP VIEW added"""
             )
             url = migration.run_import("--follow", "--cutover")
@@ -388,6 +389,9 @@ def check_member_of_owning_role_cuts_over(servers: Servers) -> None:
         url, messages = member_migration.capture_import("--follow", "--cutover", "--accept", "unblocked_ddl")
         assert "note unblocked_sequences: " in messages and "public.ids" in messages, messages
         assert fetch_rows(url, "TABLE payments") == [(1,)]
+        # A known issue: the source and the copy hand out the same value.
+        next_id = "SELECT nextval('ids')"
+        assert fetch_rows(migration.source_url, next_id) == fetch_rows(url, next_id)
     servers.run_psql(servers.postgres_url, f"DROP ROLE {role}, {role}_owners")
 
 

@@ -2,10 +2,13 @@
 CREATE SCHEMA {name};
 -- Its first value is taken when the cutover is confirmed. Unlike a row, that is visible to every snapshot.
 CREATE SEQUENCE {name}.confirmation;
--- Without a confirmation, the block ends with the session of the import. The order of the checks matters.
+-- Without a confirmation, the block ends with this session. The next run takes the import's lock before it
+-- removes the triggers, so the block has a lock of its own.
+SELECT pg_advisory_lock(hashtextextended('{name}', 1));
+-- The order of the checks matters.
 CREATE FUNCTION {name}.check_block() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
     PERFORM FROM pg_locks WHERE locktype = 'advisory' AND granted
-        AND classid::bigint << 32 | objid::bigint = hashtextextended('{name}', 0)
+        AND classid::bigint << 32 | objid::bigint = hashtextextended('{name}', 1)
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
     IF NOT FOUND THEN PERFORM FROM {name}.confirmation WHERE is_called; END IF;
     IF FOUND THEN
