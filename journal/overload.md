@@ -167,3 +167,15 @@ A refusal after 0.5 s fixes their rate at twice the number of waiting connection
 So both cannot hold while the owner's thread answers each refusal, and the budget stays. Refusing in the gateway remains untried.
 
 An independent tester (a model) found that the budget also delayed requests that are never refused: `BEGIN; SET LOCAL statement_timeout = 700`, a `SET`, a ping and an empty `COMMIT` waited 4-5 s. They now go first (`only_statements_that_need_no_database_have_priority`). A queued request that was cancelled [got 53000](bug-cancelled-request-gets-overload-error.md) instead of 57014.
+
+## What 1,600 connections cost beyond 100
+
+Both owners of `goodput_falls_past_saturation.py` were sampled with `perf record -e cpu-clock`, since the machine has no hardware counters. Its load average was over 100.
+
+| | 100 connections | 1,600 connections |
+|---|---|---|
+| The event loop's CPU time per request in three surges, µs | 150, 160, 195 | 165, 152, 211 |
+| Goodput against the small pool | | 94%, 109%, 96% |
+| The same in 30 s at twice the capacity | | 105% |
+
+The guess was a hidden scan of all sessions. The only one found is the tick's scan of the queue, with 0.4% of the samples. No other function of celldb or its allocator gains more than 0.5%, and many of those that gain are the first to touch a session, probably a cache miss. The 250 refusals a second are already near the least that a wait of at most 5 s allows. Nothing was changed: the runs differ by more than could be removed.

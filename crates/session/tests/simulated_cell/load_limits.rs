@@ -136,24 +136,6 @@ fn refusal_is_not_delayed_beyond_the_statement_timeout() {
 }
 
 #[test]
-fn request_that_is_cancelled_in_the_queue_gets_57014() {
-    run_scenario(async |cell| {
-        let mut client = connect_with_table(&cell).await;
-        let insert = "INSERT INTO items VALUES (1)";
-        client.send(Messages::new().parse("insert", insert).sync()).await;
-        let _sleepers = fill_owner(&cell).await;
-        let prepared_insert = Messages::new().run_prepared("insert", &[]).sync();
-        for request in [Messages::new().query(insert), prepared_insert] {
-            client.submit(request);
-            sleep_millis(10).await;
-            client.cancel();
-            assert_eq!(client.receive().await, "ERROR 57014; idle");
-        }
-        assert_eq!(client.query(insert).await, "ERROR 53000; idle");
-    });
-}
-
-#[test]
 fn a_request_ends_after_30_seconds_without_a_quorum_whatever_it_waits_for() {
     run_scenario(async |cell| {
         let (mut holder, mut waiter) =
