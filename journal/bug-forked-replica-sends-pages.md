@@ -12,6 +12,6 @@
 
 **Former members** take no part in recoveries, so they cannot find a fork. They answer only while fewer than two members have current pages.
 
-**Open.** In that state a former member may hold the only good copy of a page, so a forked one still answers.
+In that state a former member may hold the only good copy of a page, so it now [checks its history](bug-forked-former-member-sends-pages.md) first.
 
 **Tests.** `forked_replica_sends_no_pages_before_or_after_it_finds_its_fork` and `former_member_with_a_fork_sends_no_pages_while_the_members_have_them`.

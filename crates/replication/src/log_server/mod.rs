@@ -166,12 +166,13 @@ impl LogServer {
             PageEvent::Send { to, message } => {
                 let hosted =
                     decode(&message).ok().and_then(|group| self.replicas.get_replica(group));
-                // LOG-7: only a recovery shows that the pages are no fork. A former member has none, so
-                // it answers only while the members could not spare a copy.
+                // A former member cannot check the records that only its pages have applied, so it
+                // answers only while the members could not spare a copy.
                 let is_needed =
                     |group| self.map_service.get_health().count_current_copies(group) < 2;
                 if hosted.is_some_and(|hosted| {
-                    !hosted.is_recovering() && (!hosted.is_retired() || is_needed(hosted.group))
+                    hosted.has_checked_history()
+                        && (!hosted.is_retired() || is_needed(hosted.group))
                 }) {
                     outbox.send_transfer(to, TransferMessage::PageService(message));
                 }

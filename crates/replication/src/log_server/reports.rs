@@ -77,7 +77,8 @@ impl LogServer {
 
     /// Returns the LSN of the pages, if the records in the group's log suffice to make them current.
     fn find_page_lsn(&self, hosted: &HostedReplica) -> Option<Lsn> {
-        let feed = self.pages.get_feed(hosted.group).filter(|_| !hosted.is_recovering())?;
+        let is_usable = !hosted.is_recovering() && hosted.replica.get_fork().is_none();
+        let feed = self.pages.get_feed(hosted.group).filter(|_| is_usable)?;
         let is_connected = feed.get_next_lsn()? > hosted.replica.get_metadata().truncate_lsn;
         is_connected.then_some(feed.get_progress().applied_lsn)
     }

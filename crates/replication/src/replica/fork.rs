@@ -31,6 +31,7 @@ impl Replica {
         let (group, commit_lsn) = (self.group, self.commit_lsn);
         tracing::error!(%group, %commit_lsn, ?fork, "the replica has commits that its group has lost");
         (self.fork, self.proven_incarnation) = (self.fork.max(Some(fork)), None);
+        self.fork_check = None;
     }
 
     /// Starts a recovery. The caller has removed the pages, and for [`Fork::LogAndPages`] the group

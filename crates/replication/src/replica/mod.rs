@@ -13,6 +13,7 @@
 //!   history of its group excludes.
 
 mod fork;
+mod fork_check;
 mod hole_check;
 mod lease;
 mod log;
@@ -32,6 +33,7 @@ use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::LogPosition;
 
 pub use self::fork::Fork;
+use self::fork_check::ForkCheck;
 use self::hole_check::HoleCheck;
 use self::lease::Lease;
 pub use self::log::{ReplicaLog, ReplicaMetadata};
@@ -102,6 +104,7 @@ pub struct Replica {
     lease: Lease,
     hole_check: HoleCheck,
     fork: Option<Fork>,
+    fork_check: Option<ForkCheck>,
 }
 
 impl Replica {
@@ -133,6 +136,7 @@ impl Replica {
             lease: Lease::default(),
             hole_check: HoleCheck::Passed,
             fork: None,
+            fork_check: None,
         }
     }
 
@@ -195,8 +199,10 @@ impl Replica {
         self.members.clone_from(&placement.members);
         match self.mode {
             _ if placement.list_participants().all(|member| member.node != self.node) => {
-                (self.mode, self.proven_incarnation) = (Mode::Retired, None);
-                self.hole_check = HoleCheck::Passed;
+                (self.proven_incarnation, self.hole_check) = (None, HoleCheck::Passed);
+                if std::mem::replace(&mut self.mode, Mode::Retired) != Mode::Retired {
+                    self.start_fork_check(context);
+                }
             }
             Mode::Starting => self.start_recovery(context),
             Mode::Recovering(_) if is_new_generation => self.start_recovery(context),
@@ -236,6 +242,9 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, sender: NodeId, body: LogBody, context: &mut ReplicaContext) {
+        if let LogBody::RecoverReply(reply) = &body {
+            self.handle_fork_reply(sender, reply);
+        }
         if matches!(self.mode, Mode::Starting | Mode::Retired) {
             return;
         }
@@ -265,12 +274,14 @@ impl Replica {
         self.lease.is_held()
             || matches!(self.mode, Mode::Recovering(_))
             || matches!(self.hole_check, HoleCheck::Running(_))
+            || self.fork_check.is_some()
     }
 
     pub fn tick(&mut self, context: &mut ReplicaContext) {
         self.tick_lease(context);
         self.tick_recovery(context);
         self.tick_hole_check(context);
+        self.tick_fork_check(context);
     }
 
     /// Sends the replies whose writes are covered by `durable_position` (LOG-1).
@@ -344,7 +355,7 @@ impl Replica {
         let is_connected = self.metadata.history.get_last_epoch() == Some(epoch)
             && previous_lsn <= self.get_last_lsn().max(commit_lsn);
         if is_connected {
-            self.hole_check = HoleCheck::Passed;
+            (self.hole_check, self.fork_check) = (HoleCheck::Passed, None);
             self.extend_log(previous_lsn, &records, commit_lsn, context.log);
             self.advance_truncation(truncate_lsn, context.log);
         }

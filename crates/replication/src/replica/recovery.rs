@@ -49,7 +49,7 @@ struct Response {
 
 impl Replica {
     pub(super) fn start_recovery(&mut self, context: &mut ReplicaContext) {
-        self.acknowledged = None;
+        (self.acknowledged, self.fork_check) = (None, None);
         // The writer of the map is a log node, which a rollback stops.
         if self.group != GroupId::MAP {
             self.hole_check = HoleCheck::Required;

@@ -113,3 +113,67 @@ fn former_member_with_a_fork_sends_no_pages_while_the_members_have_them() -> Tes
     assert_eq!(count_listing_replies(&mut cell, FORKED_NODE)?, 0);
     Ok(())
 }
+
+/// Replaces [`FORKED_NODE`] by a node that writes no checkpoint, and stops all page replicas but one.
+fn leave_one_current_copy(cell: &mut Cell) -> TestResult {
+    cell.slow_down_pages(NodeId(8), 1000 * SECOND);
+    change_members(cell, [0, 1, 3, 4, 8, 7])?;
+    stop_nodes(cell, &[3, 8], Crash::PowerLoss);
+    cell.run_for(3 * SECOND)
+}
+
+#[test]
+fn former_member_with_a_fork_sends_no_pages_while_the_members_lack_copies() -> TestResult {
+    for finds_fork_as_member in [false, true] {
+        let (mut cell, fork_stop) = start_forked_cell()?;
+        if finds_fork_as_member {
+            cell.end_fault(&fork_stop);
+            cell.run_for(3 * SECOND)?;
+            assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Incomplete));
+        }
+        leave_one_current_copy(&mut cell)?;
+        if !finds_fork_as_member {
+            cell.hold_messages(is_recovery_reply);
+            cell.end_fault(&fork_stop);
+            cell.run_for(3 * SECOND)?;
+        }
+        assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Retired));
+        // The first request precedes the members' replies.
+        for _ in 0..2 {
+            assert_eq!(count_listing_replies(&mut cell, FORKED_NODE)?, 0, "{finds_fork_as_member}");
+        }
+        assert!(cell.get_map().rollback.is_some());
+    }
+    Ok(())
+}
+
+#[test]
+fn former_member_without_a_fork_sends_pages_while_the_members_lack_copies() -> TestResult {
+    let mut cell = start_cell()?;
+    let stop = stop_nodes(&mut cell, &[FORKED_NODE], Crash::PowerLoss);
+    leave_one_current_copy(&mut cell)?;
+    cell.end_fault(&stop);
+    cell.run_for(3 * SECOND)?;
+    assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Retired));
+    assert_eq!(count_listing_replies(&mut cell, FORKED_NODE)?, 1);
+    assert_eq!(cell.get_map().rollback, None);
+    Ok(())
+}
+
+#[test]
+fn former_member_keeps_its_fork_until_an_operator_accepts_the_rollback() -> TestResult {
+    let (mut cell, fork_stop) = start_forked_cell()?;
+    change_members(&mut cell, [0, 1, 3, 4, 8, 7])?;
+    write_page(&mut cell)?;
+    let lsn = cell.get_replica_status(NodeId(0), GROUP).expect("node 0 runs").commit_lsn;
+    cell.wait_until("the log is truncated", |cell| get_truncate_lsn(cell, 0) >= lsn)?;
+    cell.end_fault(&fork_stop);
+    cell.run_for(3 * SECOND)?;
+    assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Retired));
+    assert!(cell.get_map().rollback.is_some());
+
+    cell.submit_map_change(MapChange::AcceptState { duplicate_names: Default::default() });
+    cell.wait_until("the fork is removed", |cell| get_state(cell, FORKED_NODE).is_none())?;
+    assert_eq!(cell.get_map().rollback, None);
+    Ok(())
+}

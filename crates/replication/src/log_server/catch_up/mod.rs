@@ -70,7 +70,7 @@ impl CatchUp {
             .filter_map(|(group, state)| Some((replicas.get_replica(*group)?, state)))
             .filter(|(hosted, state)| {
                 state.backfill.is_ready(now)
-                    && (hosted.is_retired()
+                    && ((hosted.is_retired() && hosted.replica.get_fork().is_none())
                         || (hosted.is_voting()
                             && !list_missing_records(hosted, replicas, pages).is_empty()))
             })

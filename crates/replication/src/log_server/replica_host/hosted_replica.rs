@@ -115,6 +115,11 @@ impl HostedReplica {
         matches!(self.replica.get_state(), ReplicaState::Recovering | ReplicaState::Incomplete)
     }
 
+    /// Returns whether a comparison with the group's history has found no fork (LOG-7).
+    pub fn has_checked_history(&self) -> bool {
+        !self.is_recovering() && !self.replica.may_have_fork()
+    }
+
     /// A replica that has promised a higher epoch may hold pages that the fetching owner never wrote.
     pub fn admits_fetch(&self, epoch: Epoch) -> bool {
         self.is_voting() && epoch >= self.replica.get_min_epoch()

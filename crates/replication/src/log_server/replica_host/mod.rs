@@ -267,6 +267,10 @@ impl ReplicaHost {
         pages: &mut PageFeed,
     ) {
         let Some(hosted) = self.replicas.get_mut(&group) else { return };
+        // The members have no copy of a fork, so it stays until an operator has accepted its loss.
+        if hosted.replica.may_have_fork() {
+            return;
+        }
         if !is_page_replica(placement, node) && pages.remove_group(group) {
             hosted.replica.set_has_pages(false, &mut self.disk.store);
         }
