@@ -9,6 +9,7 @@ use celldb_protocol::commit::Commit;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, get_page_lsn, verify_page};
 use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page, PageNumber};
 use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub struct DatabaseImage {
     header_file: NamedTempFile,
@@ -40,14 +41,25 @@ impl DatabaseImage {
         file.as_file().write_all_at(page, offset)
     }
 
-    /// Applies the commit that starts at `lsn`, except to the pages that already contain it.
-    pub(crate) fn apply_commit(&mut self, lsn: Lsn, commit: Commit) -> anyhow::Result<()> {
+    /// Applies the commit that starts at `lsn`, except to the pages that already contain it. With a
+    /// `digest`, it also applies the change of [`Self::compute_digest`] to that.
+    pub(crate) fn apply_commit(
+        &mut self,
+        lsn: Lsn,
+        commit: Commit,
+        mut digest: Option<&mut u128>,
+    ) -> anyhow::Result<()> {
+        let mut toggle_page = |page_number, page: &Page| {
+            digest.iter_mut().for_each(|digest| **digest ^= hash_page(page_number, page));
+        };
         self.page_count = commit.page_count;
         for delta in commit {
             let delta = delta?;
             let mut page = self.read_page(delta.page_number)?;
             if get_page_lsn(&page) < lsn {
+                toggle_page(delta.page_number, &page);
                 delta.apply(&mut page)?;
+                toggle_page(delta.page_number, &page);
                 self.write_page(delta.page_number, &page)?;
             }
         }
@@ -89,11 +101,26 @@ impl DatabaseImage {
         Ok(self.page_count == other.page_count)
     }
 
+    /// Returns the exclusive or of the hashes of all pages.
+    pub(crate) fn compute_digest(&self) -> io::Result<u128> {
+        (0..self.page_count).try_fold(0, |digest, page_number| {
+            Ok(digest ^ hash_page(page_number, &self.read_page(page_number)?))
+        })
+    }
+
     fn locate_page(&self, page_number: PageNumber) -> (&NamedTempFile, u64) {
         let (file, index) = match page_number.checked_sub(HEADER_PAGE_COUNT) {
             Some(index) => (&self.sqlite_file, index),
             None => (&self.header_file, page_number),
         };
         (file, u64::from(index) * PAGE_SIZE as u64)
+    }
+}
+
+/// Ignores the stamp. The hash of a page that was never written is 0, like that of an absent one.
+fn hash_page(page_number: PageNumber, page: &Page) -> u128 {
+    match &page[..PAGE_CONTENT_SIZE] {
+        content if content == [0; PAGE_CONTENT_SIZE] => 0,
+        content => xxh3_128_with_seed(content, page_number.into()),
     }
 }

@@ -139,7 +139,8 @@ async fn replay_placement(
     Ok((replay, is_whole))
 }
 
-/// Returns whether `origin` has ended with a move, and `copy` has exactly its pages.
+/// Returns whether `origin` has ended with a move, and `copy` has had exactly its pages. The new owner's
+/// first commits may be whole pages like those of the move, such as a header.
 fn has_moved_pages(copy: &Replay, origin: &Replay) -> anyhow::Result<bool> {
-    Ok(origin.destination.is_some() && copy.image.has_same_content(&origin.image)?)
+    Ok(origin.destination.is_some() && copy.has_reached_content(&origin.image)?)
 }

@@ -1,5 +1,6 @@
 //! Assembles a database's batches into commits, and applies them to a base.
 
+use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -31,6 +32,10 @@ pub(super) struct Replay {
     last_live_batch: Option<BatchHeader>,
     /// Whether a commit has changed part of a page. A move writes only whole ones.
     pub has_changed_page: bool,
+    /// Until then, the page count before each commit, and the `digest_change` at that point.
+    earlier_states: Vec<(u32, u128)>,
+    /// The exclusive or of the image's digest and that of the base, until `has_changed_page`.
+    digest_change: u128,
     /// The cell to which the database has moved, if the replay has ended before that record.
     pub destination: Option<String>,
     /// Whether `--lsn` would select this database too.
@@ -60,6 +65,8 @@ impl Replay {
             has_reached_deletion: false,
             last_live_batch: None,
             has_changed_page: false,
+            earlier_states: Vec::new(),
+            digest_change: 0,
             destination: None,
             is_lsn_selectable: true,
             ends_before_changed_page: false,
@@ -75,6 +82,17 @@ impl Replay {
     pub fn may_have_moved_after(&self, copy: &Self) -> bool {
         let batch = self.last_live_batch.filter(|_| self.destination.is_some());
         batch.zip(copy.limit.time).is_some_and(|(batch, time)| time <= batch.end_time)
+    }
+
+    /// Returns whether the image has the content of `other`, or had it before commits of whole pages.
+    pub fn has_reached_content(&self, other: &DatabaseImage) -> io::Result<bool> {
+        if self.image.has_same_content(other)? {
+            return Ok(true);
+        } else if self.has_changed_page {
+            return Ok(false);
+        }
+        let base_digest = self.image.compute_digest()? ^ self.digest_change;
+        Ok(self.earlier_states.contains(&(other.page_count, base_digest ^ other.compute_digest()?)))
     }
 
     /// Records that the state has every commit that the state of `copy` has.
@@ -222,7 +240,11 @@ impl Replay {
             return Ok(());
         }
         self.has_changed_page |= has_changed_page;
-        self.image.apply_commit(first_lsn, commit)
+        if self.has_changed_page {
+            return self.image.apply_commit(first_lsn, commit, None);
+        }
+        self.earlier_states.push((self.image.page_count, self.digest_change));
+        self.image.apply_commit(first_lsn, commit, Some(&mut self.digest_change))
     }
 }
 

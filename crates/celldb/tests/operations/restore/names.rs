@@ -428,6 +428,53 @@ async fn restores_times_after_move_during_outage() {
     }
 }
 
+/// The destination first commits the removal of the migration's marker, which is a whole page.
+#[tokio::test]
+async fn restores_time_after_move_with_migrated_session() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    let client = connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap();
+    client.batch_execute("LISTEN payments").await.unwrap();
+    store.set_rule(|_| Verdict::Deny);
+    region.run("db move --cell cell2 shop").await.unwrap();
+    client.batch_execute("SELECT * FROM item").await.unwrap();
+    let time_option = format!("--time {}", celldb_archive::Timestamp::now());
+    client.batch_execute("UPDATE item SET value = 2").await.unwrap();
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    assert_eq!(restore_value(&region, &time_option).await, Ok(1));
+}
+
+/// An owner may commit for a moment after a deletion, so only its record of that proves the last state.
+#[tokio::test]
+async fn needs_flag_for_deleted_database_of_lost_cell_unless_owner_has_logged_deletion() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    write_value(&region.create_database("unlogged").await, 2).await;
+    create_archived_database(&region, 1).await;
+    region.run("db delete shop").await.unwrap();
+    wait_until("the owner has logged the deletion", async || {
+        region.read_map("cell1").await.deleted_databases.is_empty()
+    })
+    .await;
+    wait_until_current(&region).await;
+    // Without an owner the log has no later time, so the archive never passes the tolerance.
+    let owners = region.get_config().cells[0].list_nodes(Role::Compute);
+    owners.for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    region.run("db delete unlogged").await.unwrap();
+    wait_until("both deletions are archived", async || {
+        region.run("db list --archived").await.unwrap().is_empty()
+    })
+    .await;
+
+    rebuild_region(&region).await;
+    adopt_only_history(&region, "cell1").await;
+    assert_eq!(restore_value(&region, "").await, Ok(1));
+    let error = region.run("db restore unlogged copy").await.unwrap_err();
+    assert!(error.ends_with("; --allow-stale restores that state\n"), "{error}");
+    let url = region.run("db restore unlogged copy --allow-stale").await.unwrap();
+    assert_eq!(read_value(url.trim_end()).await, Ok(2));
+}
+
 #[tokio::test]
 async fn restores_time_of_cutover_after_second_move() {
     let (region, store) = MockS3::start_cells(2, |_| {}).await;
