@@ -53,7 +53,7 @@ pub async fn accept_state(
         status.cells.iter().any(|other| other.name == cell.name && other.needs_acceptance());
     let all_nodes = cell.list_nodes(Role::Log).map(|node| node.id).collect();
     let origins = nodes.query_origins(&all_nodes, &AdminMessage::GetDirectoryOrigin).await;
-    let change = match find_interrupted_change(&origins) {
+    let change = match nodes.find_interrupted_change(&origins).await {
         None if is_stopped => Some(nodes.plan_change_with_retries(&origins).await?),
         change => change,
     };
@@ -133,23 +133,31 @@ fn check_other_cells(
     Ok(())
 }
 
-/// Returns a change that only some of its nodes have stored.
-fn find_interrupted_change(
-    origins: &BTreeMap<NodeId, DirectoryOrigin>,
-) -> Option<IncarnationChange> {
-    let mut changes = origins.values().filter_map(|origin| origin.last_change.clone());
-    changes.find(|change| {
-        let mut members = change.nodes.iter().filter_map(|node| origins.get(node));
-        members.any(|origin| origin.incarnation == Some(change.previous))
-    })
-}
-
 struct LogNodes<'a> {
     config: &'a RegionConfig,
     cell: &'a CellConfig,
 }
 
 impl LogNodes<'_> {
+    /// Returns a change that one of its nodes has not stored, or has not restarted with.
+    async fn find_interrupted_change(
+        &self,
+        origins: &BTreeMap<NodeId, DirectoryOrigin>,
+    ) -> Option<IncarnationChange> {
+        let mut changes =
+            Vec::from_iter(origins.values().filter_map(|origin| origin.last_change.as_ref()));
+        changes.dedup();
+        for change in changes {
+            let running_nodes = &change.nodes & &origins.keys().copied().collect();
+            if running_nodes.iter().any(|node| origins[node].incarnation == Some(change.previous))
+                || !self.query_statuses(&running_nodes, change.previous).await.is_empty()
+            {
+                return Some(change.clone());
+            }
+        }
+        None
+    }
+
     async fn plan_change_with_retries(
         &self,
         origins: &BTreeMap<NodeId, DirectoryOrigin>,

@@ -1,13 +1,18 @@
 //! Missing or contradictory evidence about disks and names stops a cell until an operator decides.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
 use celldb_archive::Timestamp;
 use celldb_config::{ArchiveLocation, NodeConfig};
 use celldb_control::get_status;
+use celldb_protocol::admin::AdminMessage;
+use celldb_protocol::identity::IncarnationChange;
 use celldb_protocol::map::Role;
-use celldb_protocol::{DatabaseId, NodeId};
+use celldb_protocol::{CellIncarnation, DatabaseId, NodeId};
+use celldb_transport::{Channel, Network};
+use tokio::task::LocalSet;
 
 use crate::harness::{
     TestRegion, connect, list_files, read_value, replace_hosts, wait_until, write_value,
@@ -17,6 +22,7 @@ use crate::restore::{wait_until_current, wait_until_truncated};
 use crate::snapshots::*;
 
 const ACCEPT_COMMAND: &str = "accept-state --cell cell1";
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 async fn set_value(url: &str, value: i32) {
     wait_until("the update commits", async || {
@@ -291,6 +297,44 @@ async fn override_starts_cell_from_snapshots_of_different_times() {
     region.run(ACCEPT_COMMAND).await.unwrap();
     wait_for_value(&url, 2).await;
     region.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn override_continues_after_interruption_before_restart_of_log_nodes() {
+    let region = TestRegion::start(1).await;
+    let (url, nodes) = (region.create_database("shop").await, select_nodes(&region, |_| true));
+    write_value(&url, 1).await;
+    restart_with_snapshots(&region, &nodes).await;
+    set_value(&url, 2).await;
+    kill_nodes(&region, &nodes);
+    restore_snapshots(&nodes);
+    start_nodes(&region, &nodes);
+    wait_for_failed_status(&region, ACCEPT_COMMAND).await;
+    LocalSet::new().run_until(store_new_incarnation(&region)).await;
+    region.run(ACCEPT_COMMAND).await.unwrap();
+    wait_for_value(&url, 1).await;
+}
+
+/// Takes the first step of `accept-state`.
+async fn store_new_incarnation(region: &TestRegion) {
+    let network = Network::connect(region.get_config(), "cell1").unwrap();
+    let nodes = BTreeSet::from_iter(network.list_peers(Role::Log));
+    let fetch_incarnation = async |node, request: &AdminMessage| match network
+        .send_request(node, Channel::Admin, request, REPLY_TIMEOUT)
+        .await
+    {
+        Ok(AdminMessage::DirectoryOrigin(origin)) => origin?.incarnation,
+        _ => None,
+    };
+    let first_node = *nodes.first().unwrap();
+    let previous = fetch_incarnation(first_node, &AdminMessage::GetDirectoryOrigin).await.unwrap();
+    let next = CellIncarnation(!previous.0);
+    let request =
+        AdminMessage::ChangeIncarnation(IncarnationChange { previous, next, nodes: nodes.clone() });
+    for node in nodes {
+        let has_stored_change = async || fetch_incarnation(node, &request).await == Some(next);
+        wait_until("the log node has stored the change", has_stored_change).await;
+    }
 }
 
 /// The latest snapshot is that of a tail replica, which has truncated the records that the others lack.
