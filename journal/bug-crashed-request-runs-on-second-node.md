@@ -10,6 +10,6 @@
 
 **Rejected.** Naming the request in the record needs a new format, and a worker thread or a leak has no single request. Testing the record at each retry would refuse requests days after a stall from which the process recovered.
 
-**Cost.** The database's other requests in flight get 40001 too, where they were repeated before. A client that sent the statement again still ended a second node, which [a later fix](bug-repeated-request-ends-second-node.md) prevents.
+**Cost.** The database's other requests in flight get 40001 too, where they were repeated before. A client that sends the statement again still ends a second node, and its database is then quarantined.
 
 **Test.** `a_request_whose_owner_reports_a_crash_is_resolved_but_not_run_again`.

@@ -1,4 +1,4 @@
-# A client that repeated a crashing request ended a second node
+# A client that repeats a crashing request ends a second node
 
 **Found by** a review of the limits in the manual (a model).
 
@@ -6,7 +6,7 @@
 
 **Cause.** The crash record named only the database. A gateway did not repeat the requests that it had in flight, but nothing recognized a new request with the same content.
 
-**Fix.** The owner hashes each request before it runs: the statement texts and parameter values, chained over the transaction. The crash record carries that hash, and every node ends a session with 55000 before it runs such a request. A retry of the gateway is still resolved by its receipt, so a commit is never denied. `celldb db unquarantine` forgets the record.
+**Attempt.** In `855b9127` the owner hashed each request before it ran: the statement texts and parameter values, chained over the transaction. The crash record carried that hash, and every node ended a session with 55000 before it ran such a request, until `celldb db unquarantine`. That kept the second node alive in a test with real processes.
 
 | Option | Verdict |
 |---|---|
@@ -17,10 +17,10 @@
 | Refuse it for an hour | Rejected. The quarantine's window is an hour too, so a persistent client would end one node per hour for ever |
 | A new field of `Crash` | Replaced by a new variant of `CrashCause`, which leaves the encoding of stored records as it is |
 
-Any bug strikes while some request runs, and refusing a pool's `SELECT 1` would stop its application. A node therefore keeps up to 32,768 hashes of requests that it has completed, and reports none of those.
+Any bug strikes while some request runs, so each node kept up to 32,768 hashes of requests that it had completed, and reported none of those.
 
-**Cost.** One pass over at most about 128 KiB of each request, and 256 KiB per node; the time was not measured. An innocent request that is new to its node stays refused until an operator acts. The variant needs format version 8.
+**Why it was undone.** An independent tester (a model) crashed a node with [a real bug](bug-commit-yields-under-shared-borrow.md). In 3 of 3 crashes the panic struck in an innocent payment, whose values were new to the node. In two of them the refused request was `SELECT ... FOR UPDATE` of an account, so all later payments of that account got 55000, while `status` said healthy. Without the hash, such a payment costs one 40001. An expiry would only delay the second crash. Omitting the values would refuse all payments if the first one after a takeover were struck.
 
-**Open.** The first node still ends. So does a second if the repetition has other values, or if the crash depends on data or timing and the request had completed before. The quarantine bounds that at two nodes.
+**Open.** The running request does not identify the cause of a crash. The quarantine bounds the damage at two nodes.
 
-**Tests.** `refuses_repetition_of_request_that_has_crashed_a_node` in `crates/celldb/tests/operations`, with real processes, and `crashed_requests` in the simulated cell.
+**Test.** `quarantines_database_that_panics` in `crates/celldb/tests/operations` asserts that two nodes end.

@@ -1,7 +1,6 @@
 //! The groups that this node serves, and their open databases.
 
 use std::cell::RefCell;
-use std::num::NonZeroU64;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
@@ -18,7 +17,6 @@ use crate::database_log::DatabaseLogHandle;
 use crate::group_log::GroupLog;
 use crate::log_client::LogClient;
 use crate::metering::log_usage;
-use crate::watchdog;
 use crate::write_admission::LogQuota;
 
 struct OpenGroup {
@@ -55,7 +53,6 @@ impl Drop for Suspension {
 impl Directory {
     pub fn new(engine: Engine, client: Rc<LogClient>, max_log_bytes_per_second: u64) -> Self {
         engine.set_format_version(client.get_map().format_version);
-        watchdog::set_format_version(client.get_map().format_version);
         Self {
             engine,
             client,
@@ -144,7 +141,6 @@ impl Directory {
     /// Adopts the format version of the new `map`, and closes the databases that it has deleted.
     pub fn apply_map(&self, map: &CellMap) {
         self.engine.set_format_version(map.format_version);
-        watchdog::set_format_version(map.format_version);
         let mut deleted_databases = Vec::new();
         for open_group in self.groups.borrow_mut().values_mut() {
             deleted_databases
@@ -176,10 +172,6 @@ impl DatabaseDirectory for Directory {
             Some(entry) if entry.credentials.is_revoked(login) => Err(create_revocation_error()),
             _ => Ok(()),
         }
-    }
-
-    fn has_crashed_node(&self, database: DatabaseId, request_hash: NonZeroU64) -> bool {
-        self.client.get_map().find_crashed_request(database) == Some(request_hash)
     }
 
     fn open_database(

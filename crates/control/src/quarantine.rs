@@ -15,8 +15,7 @@ use crate::{Membership, get_status};
 /// Lets the database `name` serve again, and forgets its crashes.
 pub async fn lift_quarantine(config: &RegionConfig, name: &str) -> anyhow::Result<()> {
     change_database(config, name, |map, database| {
-        let is_stopped =
-            map.find_quarantine(database).is_some() || map.find_crashed_request(database).is_some();
+        let is_stopped = map.find_quarantine(database).is_some();
         ensure!(is_stopped, "database {name:?} is not quarantined");
         Ok(MapChange::LiftQuarantine(database))
     })

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
@@ -182,14 +181,6 @@ impl CellMap {
     pub fn find_quarantine(&self, database: DatabaseId) -> Option<CrashCause> {
         let record = self.crashes.get(&database).filter(|record| record.is_quarantined)?;
         Some(record.last_crash.cause)
-    }
-
-    /// Returns the hash of the request in which `database` has last crashed a node, if that is known.
-    pub fn find_crashed_request(&self, database: DatabaseId) -> Option<NonZeroU64> {
-        match self.crashes.get(&database)?.last_crash.cause {
-            CrashCause::AbortInRequest(hash) => Some(hash),
-            _ => None,
-        }
     }
 
     /// Returns whether `incoming` comes from another group of this cell. Names are unique in a region.

@@ -1,11 +1,10 @@
 //! What the cell map records about databases that have made their owners fail.
 
 use std::fmt;
-use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, FormatVersion};
+use crate::BootId;
 
 /// A compute node's own report that it failed while it ran one database's request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,13 +24,6 @@ pub enum CrashCause {
     MemoryExhaustion,
     /// No node has failed: an operator has suspended the database.
     Suspension,
-    /// An abort in the request with this hash, which no node runs again. It needs
-    /// [`CrashCause::REQUEST_HASH_VERSION`].
-    AbortInRequest(NonZeroU64),
-}
-
-impl CrashCause {
-    pub const REQUEST_HASH_VERSION: FormatVersion = FormatVersion(8);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,7 +36,7 @@ pub struct CrashRecord {
 impl fmt::Display for CrashCause {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Self::Abort | Self::AbortInRequest(_) => "an abort",
+            Self::Abort => "an abort",
             Self::Stall => "a stalled event loop",
             Self::MemoryExhaustion => "memory exhaustion",
             Self::Suspension => "a suspension",

@@ -102,8 +102,8 @@ mod tests {
     #[tokio::test]
     async fn counts_only_what_a_request_keeps() {
         let allocate = async |byte_count| black_box(vec![1_u8; byte_count]);
-        let _kept = run_attributed_request(DatabaseId(1), None, allocate(1 << 20)).await;
-        run_attributed_request(DatabaseId(2), None, async { drop(allocate(8 << 20).await) }).await;
+        let _kept = run_attributed_request(DatabaseId(1), allocate(1 << 20)).await;
+        run_attributed_request(DatabaseId(2), async { drop(allocate(8 << 20).await) }).await;
         let _outside = allocate(8 << 20).await;
         assert_eq!(take_largest_allocation(), Some((DatabaseId(1), 1 << 20)));
         assert_eq!(take_largest_allocation(), None);

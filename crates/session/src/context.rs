@@ -262,8 +262,6 @@ impl SessionContext for Context {
     }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
-        #[cfg(debug_assertions)]
-        crate::fault_injection::inject_setting_fault();
         let name = name.to_ascii_lowercase();
         let mut settings = self.settings.borrow_mut();
         if name == "timezone" && self.old_time_zone.borrow().is_none() {

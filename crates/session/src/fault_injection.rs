@@ -10,8 +10,6 @@ use std::time::Duration;
 use celldb_protocol::DatabaseId;
 
 const FILE_NAME: &str = "injected-fault";
-/// Strikes only in `set_config`, which runs in the statement's host, as storage and lock calls do.
-const SETTING_FAULT: &str = "panic-in-set-config";
 const INITIAL_LEAK_BYTES: usize = 256 << 20;
 const LEAK_BLOCK_BYTES: usize = 2 << 20;
 const LEAK_BLOCK_COUNT: u32 = 256;
@@ -33,7 +31,6 @@ pub fn load_fault(data_dir: &Path) {
 pub(crate) fn inject_fault(database: DatabaseId) {
     let Some((_, name)) = FAULT.get().filter(|(faulty, _)| *faulty == database) else { return };
     match name.as_str() {
-        SETTING_FAULT => {}
         "spin" => loop {
             spin_loop();
         },
@@ -48,15 +45,6 @@ pub(crate) fn inject_fault(database: DatabaseId) {
             std::thread::sleep(Duration::MAX);
         }
         _ => panic!("injected fault {name:?} in database {database}"),
-    }
-}
-
-pub(crate) fn inject_setting_fault() {
-    if let Some((database, name)) = FAULT.get()
-        && name == SETTING_FAULT
-        && crate::find_running_request().is_some_and(|request| request.database == *database)
-    {
-        panic!("injected fault {name:?} in database {database}");
     }
 }
 

@@ -36,7 +36,7 @@ mod wait_clock;
 pub use allocation::{CountingAllocator, take_largest_allocation};
 pub use link::MessageSender;
 pub use reader::Reader;
-pub use running::{RunningRequest, find_running_request, find_running_request_hash};
+pub use running::{RunningRequest, find_running_request};
 pub use server::{
     DatabaseDirectory, EventSource, HoldScope, Migration, RequestHold, SessionServer,
     is_panic_confined,

@@ -1,7 +1,6 @@
 //! Tells other threads and signal handlers whose request the event loop is running.
 
 use std::future::poll_fn;
-use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -12,7 +11,6 @@ use crate::allocation;
 /// Zero, which is the identifier of the cell map, while no request runs.
 static RUNNING_DATABASE: AtomicU64 = AtomicU64::new(0);
 static POLL_COUNT: AtomicU64 = AtomicU64::new(0);
-static RUNNING_REQUEST_HASH: AtomicU64 = AtomicU64::new(0);
 
 /// An uninterrupted part of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,16 +27,9 @@ pub fn find_running_request() -> Option<RunningRequest> {
     (database != DatabaseId::MAP).then_some(RunningRequest { database, poll_index })
 }
 
-/// Returns the hash by which a crash report may name the result of [`find_running_request`]. It is
-/// async-signal-safe, and valid only on the event loop.
-pub fn find_running_request_hash() -> Option<NonZeroU64> {
-    NonZeroU64::new(RUNNING_REQUEST_HASH.load(Ordering::Relaxed))
-}
-
-/// Marks `database` and `hash` as running during each poll of `request`.
+/// Marks `database` as running during each poll of `request`.
 pub(crate) async fn run_attributed_request<T>(
     database: DatabaseId,
-    hash: Option<NonZeroU64>,
     request: impl Future<Output = T>,
 ) -> T {
     /// Clears the mark even if the request unwinds.
@@ -54,7 +45,6 @@ pub(crate) async fn run_attributed_request<T>(
     poll_fn(|context| {
         // Only the event loop writes, so no atomic read-modify-write is needed.
         POLL_COUNT.store(POLL_COUNT.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
-        RUNNING_REQUEST_HASH.store(hash.map_or(0, NonZeroU64::get), Ordering::Relaxed);
         RUNNING_DATABASE.store(database.0, Ordering::Release);
         allocation::begin_poll();
         let _mark = Mark(database);

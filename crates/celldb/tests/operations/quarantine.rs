@@ -110,29 +110,6 @@ async fn quarantines_database_that_exhausts_memory() {
 }
 
 #[tokio::test]
-async fn refuses_repetition_of_request_that_has_crashed_a_node() {
-    let test = TestRegion::start(1).await;
-    let url = test.create_database("faulty").await;
-    write_value(&url, 1).await;
-    set_fault(&test, Some("panic-in-set-config")).await;
-    let run_request = async || {
-        let client = connect(&url).await.unwrap();
-        let text = "SELECT set_config('app.name', $1, false)";
-        client.execute(text, &[&"value"]).await.map_err(get_sqlstate)
-    };
-    assert_eq!(run_request().await, Err("40001".to_owned()));
-    for _ in 0..3 {
-        assert_eq!(run_request().await, Err("55000".to_owned()));
-        assert_eq!(read_value(&url).await, Ok(1));
-    }
-    assert_eq!(list_reporting_nodes(&test, ANY_CAUSE).len(), 1);
-
-    set_fault(&test, None).await;
-    assert_eq!(test.run("db unquarantine faulty").await, Ok(String::new()));
-    assert_eq!(run_request().await, Ok(1));
-}
-
-#[tokio::test]
 async fn records_no_crash_for_signals_from_other_processes() {
     let test = TestRegion::start(1).await;
     let url = test.create_database("scanner").await;

@@ -20,7 +20,7 @@ use celldb_engine::Engine;
 use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::quarantine::{Crash, CrashCause};
-use celldb_protocol::{BootId, DatabaseId, FormatVersion};
+use celldb_protocol::{BootId, DatabaseId};
 use celldb_session::{SessionServer, find_running_request};
 use celldb_transport::{MapClient, Network};
 use tokio::sync::mpsc;
@@ -41,12 +41,6 @@ static HAS_PROGRESSED: AtomicBool = AtomicBool::new(false);
 static HAS_FAILED: AtomicBool = AtomicBool::new(false);
 static IS_REPORT_PENDING: AtomicBool = AtomicBool::new(false);
 static IS_STARVED: AtomicBool = AtomicBool::new(false);
-static CAN_REPORT_REQUEST_HASH: AtomicBool = AtomicBool::new(false);
-
-/// `version` is the active one of the cell map.
-pub(crate) fn set_format_version(version: FormatVersion) {
-    CAN_REPORT_REQUEST_HASH.store(version >= CrashCause::REQUEST_HASH_VERSION, Ordering::Relaxed);
-}
 
 /// Shows that the event loop runs.
 pub(crate) fn record_progress() {
@@ -89,10 +83,7 @@ pub(crate) fn start_watchdog(
         loop {
             ticker.tick().await;
             if let Some(database) = signals::find_crashed_database() {
-                let cause = signals::find_crashed_request()
-                    .filter(|_| CAN_REPORT_REQUEST_HASH.load(Ordering::Relaxed))
-                    .map_or(CrashCause::Abort, CrashCause::AbortInRequest);
-                report_crash(&network, boot, database, cause).await;
+                report_crash(&network, boot, database, CrashCause::Abort).await;
                 HAS_FAILED.store(true, Ordering::Relaxed);
                 celldb_transport::flush_log();
                 return signals::release_crashed_thread();

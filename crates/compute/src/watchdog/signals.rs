@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::num::NonZeroU64;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -10,7 +9,7 @@ use std::{io, mem, ptr, thread};
 
 use celldb_engine::find_job_database;
 use celldb_protocol::DatabaseId;
-use celldb_session::{find_running_request, find_running_request_hash};
+use celldb_session::find_running_request;
 
 /// A panic, a failed allocation and a failed assertion in C all end in `SIGABRT`.
 const SIGNALS: [c_int; 5] =
@@ -23,8 +22,6 @@ static PREVIOUS_ACTIONS: [OnceLock<libc::sigaction>; SIGNALS.len()] =
     [const { OnceLock::new() }; SIGNALS.len()];
 /// The identifier of the cell map until a request crashes.
 static CRASHED_DATABASE: AtomicU64 = AtomicU64::new(DatabaseId::MAP.0);
-/// Zero unless the event loop has crashed in a request that has a hash.
-static CRASHED_REQUEST_HASH: AtomicU64 = AtomicU64::new(0);
 static IS_REPORTED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
@@ -53,8 +50,6 @@ pub(super) fn install_handlers() -> io::Result<()> {
 /// thread must then end the process. This function is async-signal-safe.
 pub fn start_crash_report() -> bool {
     let request = find_running_request().filter(|_| IS_EVENT_LOOP.get());
-    let hash = request.and_then(|_| find_running_request_hash());
-    CRASHED_REQUEST_HASH.store(hash.map_or(0, NonZeroU64::get), Ordering::Relaxed);
     let database = request.map(|request| request.database).or_else(find_job_database);
     database.inspect(|database| CRASHED_DATABASE.store(database.0, Ordering::Release)).is_some()
 }
@@ -62,11 +57,6 @@ pub fn start_crash_report() -> bool {
 /// Returns the database in whose request the event loop or a worker has crashed.
 pub(super) fn find_crashed_database() -> Option<DatabaseId> {
     Some(DatabaseId(CRASHED_DATABASE.load(Ordering::Acquire))).filter(|id| *id != DatabaseId::MAP)
-}
-
-/// Returns the hash of the request for which [`find_crashed_database`] has returned a database.
-pub(super) fn find_crashed_request() -> Option<NonZeroU64> {
-    NonZeroU64::new(CRASHED_REQUEST_HASH.load(Ordering::Relaxed))
 }
 
 pub(super) fn release_crashed_thread() {

@@ -2,7 +2,6 @@
 
 mod admission;
 mod base_latency;
-mod completed_requests;
 mod hold;
 mod migration;
 mod overload;
@@ -13,7 +12,6 @@ mod resumption;
 mod work_timer;
 
 use std::cell::{Cell, RefCell};
-use std::num::NonZeroU64;
 use std::panic::Location;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -37,7 +35,6 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
-use self::completed_requests::CompletedRequests;
 use self::hold::Drain;
 pub use self::hold::RequestHold;
 use self::migration::ClosedAttachments;
@@ -78,11 +75,6 @@ pub trait DatabaseDirectory {
     /// `is_new` is whether the session has yet to finish its login.
     fn check_login(&self, _database: DatabaseId, _login: Login, _is_new: bool) -> SqlResult<()> {
         Ok(())
-    }
-
-    /// Returns whether the request with `request_hash` has crashed a node, and must not run again.
-    fn has_crashed_node(&self, _database: DatabaseId, _request_hash: NonZeroU64) -> bool {
-        false
     }
 }
 
@@ -167,7 +159,6 @@ pub struct SessionServer {
     /// The slots of operators whose requests have skipped the queue, and may still run.
     operator_slots: RefCell<FxHashMap<DatabaseId, Weak<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
-    completed_requests: CompletedRequests,
     load: NodeLoad,
     drains: RefCell<Vec<Rc<Drain>>>,
     closed_attachments: RefCell<Weak<ClosedAttachments>>,
@@ -189,7 +180,6 @@ impl SessionServer {
             proxied_slots: RefCell::default(),
             operator_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
-            completed_requests: CompletedRequests::new(),
             load: NodeLoad::default(),
             drains: RefCell::default(),
             closed_attachments: RefCell::default(),
@@ -474,14 +464,8 @@ impl SessionServer {
         // The database's other requests wait for it.
         let is_migrating =
             restoration.as_ref().is_some_and(|restoration| restoration.state.migration.is_some());
-        let job = Job {
-            sequence: request.sequence,
-            data,
-            arrival_round,
-            restoration,
-            is_refused: false,
-            has_crashed_node: false,
-        };
+        let job =
+            Job { sequence: request.sequence, data, arrival_round, restoration, is_refused: false };
         // A block without a snapshot still waits for admission, but a hold must let it finish.
         let is_restorable = session.is_transaction_restorable();
         let is_continuation = session.has_open_transaction()
@@ -594,14 +578,8 @@ impl SessionServer {
     }
 
     fn start_job(self: &Rc<Self>, admission: Admission<QueuedJob>) {
-        let QueuedJob { slot, mut session, mut job, predecessor } = admission.job;
+        let QueuedJob { slot, session, mut job, predecessor } = admission.job;
         job.is_refused = admission.is_refused;
-        let (database, hash) = (slot.attachment.database.get_id(), session.hash_request(&job.data));
-        job.has_crashed_node =
-            hash.is_some_and(|hash| self.directory.has_crashed_node(database, hash));
-        let new_hash = hash.filter(|hash| !self.completed_requests.contains(*hash));
-        // A restored request may only find its receipt, or that its transaction is lost.
-        let is_executed = !(job.is_refused || job.has_crashed_node || job.restoration.is_some());
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
         if job.is_refused && slot.arrival_time.get().elapsed() > MIN_DELAYED_REFUSAL_WAIT {
@@ -634,11 +612,10 @@ impl SessionServer {
             if let Some(predecessor) = predecessor {
                 predecessor.wait_until_idle().await;
             }
-            let session = run_attributed_request(database, new_hash, session.run_job(job)).await;
+            let session =
+                run_attributed_request(slot.attachment.database.get_id(), session.run_job(job))
+                    .await;
             std::mem::forget(guard);
-            new_hash
-                .filter(|_| is_executed)
-                .inspect(|hash| server.completed_requests.insert(*hash));
             if !slot.was_restorable.get() || has_session_locks || session.has_partial_replies() {
                 slot.required_message_count.set(slot.attachment.get_link().get_sent_count());
             }

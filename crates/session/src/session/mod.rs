@@ -18,7 +18,6 @@ mod portals;
 mod prefetch;
 mod procedure;
 mod replication;
-mod request_hash;
 mod reset;
 mod role_login;
 mod simple;
@@ -121,8 +120,6 @@ pub struct Job {
     pub restoration: Option<Box<Restoration>>,
     /// The node is overloaded, so every statement that needs the database fails with 53000.
     pub is_refused: bool,
-    /// A request with the same [hash](Session::hash_request) has crashed a node.
-    pub has_crashed_node: bool,
 }
 
 pub struct Restoration {
@@ -166,8 +163,6 @@ struct RestartPoint {
 pub struct Session {
     key: ReceiptKey,
     sequence: u64,
-    /// The [hash](Self::hash_request) of the last request that has executed a statement.
-    transaction_hash: u64,
     /// The number of messages and statements that the current request has run.
     step_count: u32,
     attachment: Rc<Attachment>,
@@ -217,7 +212,6 @@ impl Session {
         Self {
             key,
             sequence: 0,
-            transaction_hash: 0,
             step_count: 0,
             output: Output::new(Rc::clone(&attachment), &accounts.memory, settings),
             block: TransactionBlock::new(
@@ -323,11 +317,7 @@ impl Session {
     fn run_request(&mut self, job: Job) -> SqlResult<()> {
         self.attachment.check_open()?;
         (self.sequence, self.step_count, self.restart_count) = (job.sequence, 0, 0);
-        let mut retry = job.restoration.as_ref().and_then(|restoration| restoration.retry);
-        if job.has_crashed_node {
-            // A retry must still get the outcome of its earlier attempts.
-            retry.as_mut().ok_or_else(create_crashed_request_error)?.is_quarantined = true;
-        }
+        let retry = job.restoration.as_ref().and_then(|restoration| restoration.retry);
         // An overloaded node still accepts logins.
         self.block.refusal = find_refusal(false, retry);
         self.output.begin_request(job.arrival_round, retry);
@@ -780,12 +770,6 @@ fn create_lost_locks_error() -> SqlError {
         CONNECTION_FAILURE,
         "the session has lost its advisory locks, channels or temporary objects in a takeover"
     )
-}
-
-fn create_crashed_request_error() -> SqlError {
-    sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "this request has crashed a compute node")
-        .with_detail("It did not run again, and any open transaction is rolled back.")
-        .with_hint("An operator can allow it with `celldb db unquarantine`.")
 }
 
 /// Returns the error of every statement that needs the database, if the request is refused.

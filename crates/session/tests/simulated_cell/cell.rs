@@ -3,7 +3,6 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::num::NonZeroU64;
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::task::ready;
@@ -53,10 +52,6 @@ pub struct Environment {
     pub mutation: Option<Mutation>,
     /// The records of all epochs that have reached a write quorum.
     pub replicated_records: RefCell<Vec<Bytes>>,
-    /// The hash of the last request that a compute node has started.
-    pub last_request_hash: Cell<Option<NonZeroU64>>,
-    /// The hash that the cell map's crash record names.
-    pub crashed_request_hash: Cell<Option<NonZeroU64>>,
 }
 
 impl Environment {
@@ -167,7 +162,7 @@ impl Gateway {
 /// What a compute node believes that it serves.
 struct Directory {
     served: RefCell<Option<(Epoch, Database)>>,
-    environment: Rc<Environment>,
+    is_epoch_ignored: bool,
     /// The real log's answer to whether the node covers the group while it does not serve it.
     is_covered: OnceCell<Box<dyn Fn() -> bool>>,
 }
@@ -188,11 +183,6 @@ impl DatabaseDirectory for Directory {
         Vec::from_iter(is_covered.then_some(GROUP))
     }
 
-    fn has_crashed_node(&self, _database: DatabaseId, request_hash: NonZeroU64) -> bool {
-        self.environment.last_request_hash.set(Some(request_hash));
-        self.environment.crashed_request_hash.get() == Some(request_hash)
-    }
-
     fn open_database(
         &self,
         _group: GroupId,
@@ -200,8 +190,7 @@ impl DatabaseDirectory for Directory {
         _database: DatabaseId,
     ) -> Option<Database> {
         let (served_epoch, database) = self.served.borrow().clone()?;
-        let is_epoch_ignored = self.environment.mutation == Some(Mutation::IgnoreEpoch);
-        (served_epoch == epoch || is_epoch_ignored).then_some(database)
+        (served_epoch == epoch || self.is_epoch_ignored).then_some(database)
     }
 }
 
@@ -216,13 +205,14 @@ impl ComputeNode {
     fn start(
         node: NodeId,
         network: &Rc<Network>,
-        environment: &Rc<Environment>,
+        mutation: Option<Mutation>,
         options: EngineOptions,
     ) -> Rc<Self> {
         let (endpoint, inbox) = network.add_node(node);
+        let is_epoch_ignored = mutation == Some(Mutation::IgnoreEpoch);
         let directory = Rc::new(Directory {
             served: RefCell::default(),
-            environment: Rc::clone(environment),
+            is_epoch_ignored,
             is_covered: OnceCell::new(),
         });
         let server = SessionServer::new(Rc::clone(&directory) as _, &CellSettings::default());
@@ -303,14 +293,12 @@ impl SimulatedCell {
             random: RefCell::new(StdRng::seed_from_u64(seed)),
             mutation,
             replicated_records: RefCell::default(),
-            last_request_hash: Cell::default(),
-            crashed_request_hash: Cell::default(),
         });
         let network = Network::new(Rc::clone(&environment));
         let cell = Self {
             gateways: GATEWAYS.map(|node| Gateway::start(node, &network)),
             compute_nodes: COMPUTE_NODES
-                .map(|node| ComputeNode::start(node, &network, &environment, options.clone())),
+                .map(|node| ComputeNode::start(node, &network, mutation, options.clone())),
             epoch: Cell::new(Epoch { node: COMPUTE_NODES[0], ..Epoch::default() }),
             log: RefCell::new(EpochLog::start(Rc::clone(&environment), MemoryLog::new())),
             environment,

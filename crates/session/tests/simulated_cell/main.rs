@@ -7,7 +7,6 @@ mod client;
 mod concurrency;
 mod copy;
 mod counters;
-mod crashed_requests;
 mod database_settings;
 mod deallocations;
 mod effects;
