@@ -27,3 +27,13 @@ The binder marks the first two where it makes the new choice, and every stored d
 
 - `db export` failed during an upgrade for a view that 84ff84c6 had stored. Its check binds each printed definition as a new one, so it reached the gate. That check stores nothing, and now skips the gate.
 - The gate visited only expressions, so it missed records in `GROUP BY`, `DISTINCT`, `ORDER BY`, `PARTITION BY`, set operations and `IN (query)`. After an undo such a view failed. All keys now pass `check_key`, and the others `record_set_member`. Refusing every key with an enum field was rejected: 84ff84c6 answers `count(DISTINCT (id, status))` correctly.
+
+**A third flaw,** found by an independent tester (a model): `ROLLUP` over records with a `citext` field passed the gate. Running 57 ways to compare 20 kinds of record in both releases then showed 236 views that passed it and had another answer in 84ff84c6:
+
+| Missed | Rule now |
+|---|---|
+| Records whose fields the binder cannot tell, as from `CASE`, `ARRAY[...]` or `UNION ALL` | Unknown fields count as having their own order. The gate looks through `CASE`, `COALESCE` and `ARRAY` first, so `(a, b) = ANY (ARRAY[(1, 2)])` passes |
+| Any `GROUP BY`, and `array_agg(DISTINCT ...)`, with a `citext` field | `record_group_key` |
+| `min`, `max` and `WITHIN GROUP` | `record_ordered_argument` |
+
+None of the 1,015 valid views is missed now. The gate refuses 173 that had equal answers on that data, instead of 99.

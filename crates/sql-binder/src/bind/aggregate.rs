@@ -103,6 +103,12 @@ impl Binder<'_> {
             }
             arguments.iter().try_for_each(|argument| self.check_key(argument))?;
             check_distinct_arguments(&arguments, &sort_keys)?;
+            if callee.get_name() != "count" {
+                arguments.iter().for_each(|argument| self.record_group_key(argument));
+            }
+        }
+        if !call.within_group.is_empty() || matches!(callee.get_name(), "min" | "max") {
+            arguments.iter().for_each(|argument| self.record_ordered_argument(argument));
         }
         for (key, argument) in call.within_group.iter().zip(arguments.last()) {
             sort_keys.push(create_sort_key(self.copy_expr(argument)?, key));

@@ -112,6 +112,7 @@ impl Binder<'_> {
         let (mut keys, mut key_indexes) = (Vec::new(), Vec::new());
         for key in written_keys {
             check_key(&key)?;
+            self.record_group_key(&key);
             key_indexes.push(find_or_add_expr(&mut keys, key));
         }
         let normalize = |set: &Vec<usize>| {

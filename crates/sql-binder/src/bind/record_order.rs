@@ -90,12 +90,7 @@ impl Binder<'_> {
     /// Returns whether `node` compares a field, other than in the first level of a plain comparison,
     /// whose order depends on its type.
     pub(super) fn has_typed_comparison(&self, node: &Expr) -> bool {
-        let has_own_field = |value: &&Expr| {
-            let mut fields = self.list_fields(value).into_iter();
-            fields.any(|field| {
-                has_own_order(field.data_type) || !self.catalog.has_stored_order(field)
-            })
-        };
+        let has_own_field = |value: &&Expr| self.may_have_field(value, Self::lacks_byte_order);
         node.get_operands().iter().any(has_own_field)
             && (self.keep_index_comparisons(node.clone()).get_operands().into_iter())
                 .any(|operand| find_arguments(operand, &internal::REPLACE_FIELD_TYPES).is_some())
@@ -125,12 +120,48 @@ impl Binder<'_> {
         });
     }
 
+    /// Follows [`Self::check_key`] for a key of `GROUP BY`, or of an aggregate that returns distinct
+    /// values. Commit 84ff84c6 compares the bytes of its `citext` fields.
+    pub(super) fn record_group_key(&mut self, key: &Expr) {
+        self.record_compared_fields(key, |_, field| {
+            field.data_type.get_element_type().unwrap_or(field.data_type).is_citext()
+        });
+    }
+
+    /// Precedes the use of `value` in `min`, `max` or `WITHIN GROUP`, for which commit 84ff84c6 orders
+    /// all fields by their bytes.
+    pub(super) fn record_ordered_argument(&mut self, value: &Expr) {
+        self.record_compared_fields(value, Self::lacks_byte_order);
+    }
+
+    fn lacks_byte_order(&self, field: TypeDescriptor) -> bool {
+        has_own_order(field.data_type) || !self.catalog.has_stored_order(field)
+    }
+
     fn record_compared_fields(&mut self, value: &Expr, is_new: fn(&Self, TypeDescriptor) -> bool) {
-        if has_records(value.data_type)
-            && self.get_recording().is_some()
-            && self.list_fields(value).into_iter().any(|field| is_new(self, field))
-        {
+        if self.get_recording().is_some() && self.may_have_field(value, is_new) {
             self.record_new_comparison();
+        }
+    }
+
+    /// Returns whether `value` has records whose fields are unknown, or include one that `is_selected`.
+    fn may_have_field(&self, value: &Expr, is_selected: fn(&Self, TypeDescriptor) -> bool) -> bool {
+        if !has_records(value.data_type) || value.as_constant().is_some_and(Value::is_null) {
+            return false;
+        }
+        let fields = self.list_fields(value);
+        if !fields.is_empty() {
+            return fields.into_iter().any(|field| is_selected(self, field));
+        }
+        let value = value.skip_relabeling();
+        let may_have_field = |source: &Expr| self.may_have_field(source, is_selected);
+        match &value.kind {
+            ExprKind::Case { branches, otherwise, .. } => {
+                branches.iter().map(|(_, result)| result).chain([&**otherwise]).any(may_have_field)
+            }
+            ExprKind::Coalesce(sources) => sources.iter().any(may_have_field),
+            _ => find_arguments(value, &internal::ARRAY)
+                .is_none_or(|elements| elements.iter().any(may_have_field)),
         }
     }
 

@@ -328,6 +328,8 @@ fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_
         "CREATE TYPE state AS ENUM ('open', 'due'); CREATE TYPE step AS (state state);
          CREATE TYPE flow AS (step step); CREATE TABLE payment (id int, first flow, last flow);
          CREATE TYPE tag AS (code bpchar); CREATE TABLE item (id int, tag tag, step step);
+         CREATE EXTENSION citext; CREATE TYPE contact AS (email citext);
+         CREATE TABLE customer (email citext, contact contact);
          CREATE TABLE source (id int, note text); CREATE TABLE target (LIKE source);
          CREATE FUNCTION get_first(anyarray) RETURNS anyelement LANGUAGE sql AS 'SELECT $1[1]'",
     );
@@ -350,6 +352,16 @@ fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_
         "CREATE VIEW found AS SELECT id FROM item WHERE tag IN (SELECT tag FROM item)".to_owned(),
         "CREATE VIEW ranked AS SELECT rank() OVER (PARTITION BY tag) FROM item".to_owned(),
         "CREATE VIEW sorted AS SELECT id FROM item ORDER BY ROW(step, 1)".to_owned(),
+        "CREATE VIEW totals AS SELECT count(*) FROM customer GROUP BY ROLLUP (contact)".to_owned(),
+        "CREATE VIEW counts AS SELECT count(*) FROM customer GROUP BY contact".to_owned(),
+        "CREATE VIEW contacts AS SELECT array_agg(DISTINCT contact) FROM customer".to_owned(),
+        "CREATE VIEW latest AS SELECT max(ARRAY[step])::text FROM item".to_owned(),
+        "CREATE VIEW usual AS SELECT mode() WITHIN GROUP (ORDER BY step) FROM item".to_owned(),
+        "CREATE VIEW equal AS SELECT ARRAY[ROW(email)] @> ARRAY[ROW(email)] FROM customer"
+            .to_owned(),
+        "CREATE VIEW emails AS SELECT count(DISTINCT contact)
+         FROM (SELECT coalesce(ROW(email)) AS contact FROM customer OFFSET 0) contacts"
+            .to_owned(),
         create_function("leave", "<<outer>> BEGIN EXIT outer; END"),
         create_function(
             "reset",
@@ -370,6 +382,8 @@ fn stores_nothing_that_the_previous_release_reads_differently_until_the_upgrade_
          CREATE VIEW changes AS SELECT (first).step < (last).step, to_json(payment) FROM payment;
          CREATE VIEW states AS SELECT count(DISTINCT (id, (step).state)) FROM item GROUP BY step;
          CREATE VIEW all_steps AS SELECT step FROM item UNION SELECT step FROM item ORDER BY 1;
+         CREATE VIEW listed AS SELECT (id, note) = ANY (ARRAY[(1, note), (2, note)]) FROM source;
+         CREATE VIEW senders AS SELECT count(DISTINCT contact) FROM customer GROUP BY email;
          CREATE VIEW converted AS SELECT to_json(ROW(source.*)::target) FROM source"
     ));
     assert_failure(
