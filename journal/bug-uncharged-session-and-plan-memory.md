@@ -33,6 +33,6 @@
 
 **Fix.** The cache keeps a weak reference to each evicted plan that is in use and charged (64 KiB or more), and a look-up upgrades it. The plan stays charged to its database, once. It does not return to the cache, where it would evict another one.
 
-**Still open.** Unprepared statements whose plans together exceed the cache are planned at every use: 6 ms of CPU each with 40 statements on 1,095 partitions and 23 ms with 80, instead of 0.6 ms.
+**Still open.** Unprepared statements whose plans together exceed the cache are planned at every use: 6 ms of CPU each with 40 statements on 1,095 partitions and 23 ms with 80, instead of 0.6 ms. `known_issue_unprepared_statements_over_many_partitions_are_planned_at_each_use` shows it. The two generations keep only half of the capacity for a cyclic workload. Rotating them only when both are full would double the number of such plans, but was not built: near the capacity it would evict the small plans of all tenants at once. The fix is to compile a partition's scan at its first use.
 
 **Test.** `evicted_plans_are_charged_and_shared_until_they_are_dropped` in `memory_audit`.

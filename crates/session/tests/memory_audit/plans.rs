@@ -61,3 +61,31 @@ fn evicted_plans_are_charged_and_shared_until_they_are_dropped() {
     });
     LocalSet::new().block_on(&runtime, test);
 }
+
+/// The cache counts about 2.7 KB for each partition that a plan can scan.
+#[test]
+fn known_issue_unprepared_statements_over_many_partitions_are_planned_at_each_use() {
+    let _guard = TEST_LOCK.lock();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let test = run_coroutine(|| {
+        let options = EngineOptions { time_slice: Duration::MAX, ..EngineOptions::default() };
+        let engine = Engine::new(options);
+        let database = engine.open_database(DatabaseId(1), MemoryLog::new());
+        let session = database.open_session(Rc::new(TestContext::default()));
+        let plans = PlanCache::new(2 << 20);
+        let (table, partitions) = EVENTS.split_once(';').unwrap();
+        for text in [table, partitions] {
+            run_statement(&session, &plans, text).unwrap();
+        }
+        let run_query = |index: usize| {
+            let text = format!("SELECT sum(amount) AS a{index} FROM events WHERE amount > 0");
+            let plan = Arc::downgrade(&run_statement(&session, &plans, &text).unwrap());
+            wait_for_background_drops();
+            plan
+        };
+        let first_plans = Vec::from_iter((0..40).map(run_query));
+        let is_reused = |&index: &usize| run_query(index).ptr_eq(&first_plans[index]);
+        assert_eq!((0..40).filter(is_reused).count(), 0);
+    });
+    LocalSet::new().block_on(&runtime, test);
+}
