@@ -23,6 +23,6 @@
 
 **Cost.** A serializable writer that has used a function and stays open over 0.5 s gets 40001, where the DDL used to wait for it. A statement that is still running then restarts, or gets 40001 if it cannot.
 
-**Open.** `ALTER TYPE`, `ALTER DOMAIN` and changes of publications still exclude all writers, because an open writer could not decode a new label, or would not have checked or captured its rows.
+**Open.** `ADD VALUE` [was fixed later](bug-new-enum-label-stops-writers.md). Some changes of types, and those of publications, still exclude all writers.
 
-**Tests.** `change_of_code_stops_no_writer_before_its_commit`, `commit_of_changed_code_waits_for_a_short_writer_and_deadlocks_with_none` and `open_writer_conflicts_with_a_function_that_its_write_has_run`. `known_issue_new_enum_label_stops_all_writers` shows what is open.
+**Tests.** `change_of_code_stops_no_writer_before_its_commit`, `commit_of_changed_code_waits_for_a_short_writer_and_deadlocks_with_none` and `open_writer_conflicts_with_a_function_that_its_write_has_run`.

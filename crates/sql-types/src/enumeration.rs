@@ -145,6 +145,12 @@ impl EnumType {
         &self.labels.by_rank
     }
 
+    /// Returns whether each label of `other` exists here with the same rank.
+    pub fn has_labels_of(&self, other: &Self) -> bool {
+        let mut labels = self.get_labels().iter();
+        other.get_labels().iter().all(|label| labels.any(|own| own == label))
+    }
+
     pub fn add_label(&mut self, text: &str, position: LabelPosition<'_>) -> SqlResult<()> {
         self.check_new_label(text)?;
         let index = match position {

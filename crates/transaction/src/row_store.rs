@@ -195,6 +195,10 @@ pub trait RowStore {
     /// Only the commit stops the other writers, and briefly.
     fn record_code_change(&self);
 
+    /// Like [`record_code_change`](Self::record_code_change), for a new label of an enum, which a
+    /// writer with an earlier catalog cannot decode.
+    fn record_new_enum_label(&self);
+
     /// Changes the stored trees. Earlier commands keep seeing the previous ones, so a table is
     /// rewritten by opening a cursor, dropping and creating the table, and inserting the rows.
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()>;

@@ -206,6 +206,16 @@ impl SchemaEditor<'_> {
                 _ if matches!(definition, Definition::Comment { .. }) => {}
                 // Statements do not lock the views, functions and types that they use.
                 Object::View(_) | Object::Function(_) => self.store.record_code_change(),
+                // A new name or a new label changes no value.
+                Object::Enum(old)
+                    if let Some(Object::Enum(new)) = edited
+                        && new.definition.has_labels_of(&old.definition) =>
+                {
+                    match old.definition.has_labels_of(&new.definition) {
+                        true => self.store.record_code_change(),
+                        false => self.store.record_new_enum_label(),
+                    }
+                }
                 // The tables that have used it are locked.
                 Object::Enum(_)
                 | Object::Domain(_)
