@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use celldb_sql_parser::ast::QualifiedName;
 use rustc_hash::FxBuildHasher;
 
-use super::{Catalog, Object, Oid, SearchPath};
+use super::{Catalog, Object, Oid, Parameter, SearchPath};
 use crate::storage::{FIRST_PASSWORD_ROW_ID, OBJECT_ID_LIMIT};
 
 pub(crate) type ReadLog = Arc<Mutex<BTreeSet<Oid>>>;
@@ -36,6 +36,14 @@ fn list_names(object: &Object) -> impl Iterator<Item = (Oid, Name<'_>)> {
                 .as_function()
                 .map(|function| (function.id, (Namespace::Function, &*function.name))),
         )
+}
+
+/// Returns what decides, apart from its name and schema, whether a call matches `object`.
+fn describe_signature(object: &Object) -> Option<Vec<impl PartialEq>> {
+    let parameters = object.as_function()?.parameters.iter();
+    Some(Vec::from_iter(parameters.map(|Parameter { name, mode, value_type, default }| {
+        (name, mode, value_type, default.is_some())
+    })))
 }
 
 /// Returns an id that stands for a look-up of the column `name` in the relation `relation_id`, and
@@ -81,51 +89,45 @@ impl Catalog {
     }
 
     /// Returns whether `read_ids` has a look-up, qualified or through one of `paths`, that finds
-    /// something in this catalog which it does not find in `old`. `changed_objects` must include those
-    /// with a new name or schema.
+    /// a relation or a type in this catalog which it does not find in `old`, or other overloads of a
+    /// function. `changed_ids` must include the objects that are new or dropped, or that have another
+    /// name, schema or signature.
     ///
     /// A look-up visits its namesakes in all schemas, so it is repeated only if a schema that it
     /// searches may supply a new match.
     pub fn has_rebound_name<'a>(
         &'a self,
-        old: &Self,
-        changed_objects: impl Iterator<Item = &'a Object>,
+        old: &'a Self,
+        changed_ids: impl Iterator<Item = Oid>,
         paths: &[SearchPath],
         read_ids: &BTreeSet<Oid>,
     ) -> bool {
         let is_read =
             |namespace, name: &QualifiedName| read_ids.contains(&get_lookup_id(namespace, name));
-        let group_by_schema = |names: &mut dyn Iterator<Item = (Oid, Name<'a>)>| {
+        let group_by_schema = |names: &mut dyn Iterator<Item = (&'a str, Name<'a>)>| {
             let mut groups = BTreeMap::<&str, BTreeSet<Name>>::new();
-            for (id, name) in names.filter(|(_, name)| is_read(name.0, &QualifiedName::new(name.1)))
+            for (schema, name) in
+                names.filter(|(_, name)| is_read(name.0, &QualifiedName::new(name.1)))
             {
-                groups.entry(self.get_schema_name(id)).or_default().insert(name);
+                groups.entry(schema).or_default().insert(name);
             }
             groups
         };
-        let mut new_names = Vec::new();
-        for object in changed_objects {
-            let id = object.get_id();
-            let old_object =
-                old.get_object(id).filter(|_| old.get_schema_name(id) == self.get_schema_name(id));
-            let old_names = BTreeSet::from_iter(old_object.into_iter().flat_map(list_names));
-            let names = list_names(object).filter(|name| !old_names.contains(name));
-            new_names.extend(names.map(|(_, name)| (id, name)));
-        }
-        if new_names.iter().any(|&(id, (namespace, name))| {
-            let name = self.qualify_name(id, name);
+        let changed_names = Vec::from_iter(changed_ids.flat_map(|id| self.diff_names(old, id)));
+        if changed_names.iter().any(|&(schema, (namespace, name))| {
+            let name =
+                QualifiedName { schema: Some(schema.to_owned()), ..QualifiedName::new(name) };
             is_read(namespace, &name) && self.has_new_match(old, namespace, &name)
         }) {
             return true;
         }
 
-        let new_names = group_by_schema(&mut new_names.into_iter());
+        let changed_names = group_by_schema(&mut changed_names.into_iter());
         let all_names = LazyCell::new(|| {
-            group_by_schema(
-                &mut self
-                    .get_objects()
-                    .flat_map(|object| list_names(object).map(|(_, name)| (object.get_id(), name))),
-            )
+            group_by_schema(&mut self.get_objects().flat_map(|object| {
+                let schema = self.get_schema_name(object.get_id());
+                list_names(object).map(move |(_, name)| (schema, name))
+            }))
         });
         let catalogs = [old, self].map(|catalog| Arc::new(catalog.clone()));
         paths.iter().any(|path| {
@@ -135,19 +137,46 @@ impl Catalog {
             let [old_path, new_path] = [&old, &new].map(|catalog| catalog.get_search_path());
             let keeps_order =
                 new_path.iter().filter(|schema| old_path.contains(schema)).eq(old_path.iter());
-            new_path.iter().any(|schema| {
-                let groups =
-                    if keeps_order && old_path.contains(schema) { &new_names } else { &*all_names };
-                groups.get(schema.as_str()).into_iter().flatten().any(|&(namespace, name)| {
+            let has_new_match = |names: &BTreeSet<Name>| {
+                names.iter().any(|&(namespace, name)| {
                     new.has_new_match(&old, namespace, &QualifiedName::new(name))
                 })
+            };
+            new_path.iter().any(|schema| {
+                let is_kept = keeps_order && old_path.contains(schema);
+                let groups = if is_kept { &changed_names } else { &*all_names };
+                groups.get(schema.as_str()).is_some_and(has_new_match)
+                    || (!is_kept && changed_names.get(schema.as_str()).is_some_and(has_new_match))
             })
         })
     }
 
+    /// Returns the names, each with its schema, that the object `id` has gained since `old`. A function
+    /// also counts with the name that it has lost, or under which other calls match it.
+    fn diff_names<'a>(&'a self, old: &'a Self, id: Oid) -> Vec<(&'a str, Name<'a>)> {
+        let [old_object, new_object] = [old, self].map(|catalog| catalog.get_object(id));
+        let [old_schema, new_schema] = [old, self].map(|catalog| catalog.get_schema_name(id));
+        let [old_names, new_names] = [old_object, new_object]
+            .map(|object| BTreeSet::from_iter(object.into_iter().flat_map(list_names)));
+        let is_comparable = old_schema == new_schema
+            && old_object.and_then(describe_signature) == new_object.and_then(describe_signature);
+        let is_changed = |name: &&(Oid, Name)| {
+            !is_comparable || old_names.contains(name) != new_names.contains(name)
+        };
+        let lost_names = old_names.iter().filter(|(_, name)| name.0 == Namespace::Function);
+        let lost_names = lost_names.filter(is_changed).map(|&(_, name)| (old_schema, name));
+        let gained_names = new_names.iter().filter(is_changed).map(|&(_, name)| (new_schema, name));
+        lost_names.chain(gained_names).collect()
+    }
+
     fn has_new_match(&self, old: &Self, namespace: Namespace, name: &QualifiedName) -> bool {
-        let old_ids = old.list_matches(namespace, name);
-        self.list_matches(namespace, name).iter().any(|id| !old_ids.contains(id))
+        let [old_matches, new_matches] = [old, self].map(|catalog| {
+            let describe_match = |id| (id, catalog.get_object(id).and_then(describe_signature));
+            Vec::from_iter(catalog.list_matches(namespace, name).into_iter().map(describe_match))
+        });
+        // An overload that a call has not chosen can still have decided between the others.
+        (namespace == Namespace::Function && old_matches.len() != new_matches.len())
+            || new_matches.iter().any(|found| !old_matches.contains(found))
     }
 
     fn list_matches(&self, namespace: Namespace, name: &QualifiedName) -> Vec<Oid> {

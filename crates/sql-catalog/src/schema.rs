@@ -72,6 +72,11 @@ impl Catalog {
         catalog.apply_search_path(path).map_or(catalog, Arc::new)
     }
 
+    /// Returns whether `other` has the same search path and role.
+    pub fn has_scope_of(&self, other: &Self) -> bool {
+        self.role == other.role && self.search_path == other.search_path
+    }
+
     /// Returns the same content with the search path and the role of `other`.
     pub fn with_scope_of(self: Arc<Self>, other: &Self) -> Arc<Self> {
         let catalog = match self.role == other.role {

@@ -12,7 +12,7 @@ use celldb_transaction::TableSchema;
 use rustc_hash::FxHashMap;
 
 use crate::expression::{Evaluation, Program, ProgramBuilder};
-use crate::operator::Profile;
+use crate::operator::{Profile, SchemaFilters};
 use crate::registers::{Register, RegisterLayout};
 use crate::table_schema::create_table_schema;
 
@@ -31,6 +31,7 @@ pub(crate) struct Compiler<'a> {
     /// The statement runs no function or trigger, and changes no setting.
     pub has_fixed_environment: bool,
     pub schemas: FxHashMap<Oid, Arc<TableSchema>>,
+    pub schema_filters: SchemaFilters,
     /// Those of the statement. A partition is locked in the mode of its table.
     pub table_locks: &'a [celldb_transaction::TableLock],
 }
@@ -47,6 +48,7 @@ impl<'a> Compiler<'a> {
             has_ordinary_increment: false,
             has_fixed_environment: false,
             schemas: FxHashMap::default(),
+            schema_filters: SchemaFilters::default(),
             table_locks: &[],
         }
     }

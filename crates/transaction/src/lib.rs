@@ -62,9 +62,9 @@ pub use schema::{
 };
 pub use shared_access::SharedAccess;
 pub use storage::{
-    CarriedColumn, CatalogRead, Committer, Definitions, Draft, RangeEstimate, RowChange, RowWriter,
-    SchemaChange, Snapshot, Storage, StoredCursor, TableChanges, UsedCode, UsedDefinitions,
-    Version,
+    CarriedColumn, CatalogRead, Committer, Definitions, Draft, RangeEstimate, RepeatableQuery,
+    RowChange, RowWriter, SchemaChange, Snapshot, Storage, StoredCursor, TableChanges, UsedCode,
+    UsedDefinitions, Version,
 };
 pub use transaction::{
     Isolation, Limits, RowUse, Savepoint, Transaction, TransactionHost, TransactionManager,

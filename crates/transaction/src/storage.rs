@@ -59,7 +59,12 @@ pub trait Storage {
 pub type Definitions = Arc<dyn Any + Send + Sync>;
 
 /// A query of the system catalogs, which the [`TransactionHost`](crate::TransactionHost) can repeat.
-pub type CatalogRead = Rc<dyn Any>;
+pub type CatalogRead = Rc<dyn RepeatableQuery>;
+
+pub trait RepeatableQuery: Any {
+    /// Returns `true` only if `other` is a query that has the same result in every catalog.
+    fn is_duplicate(&self, other: &dyn Any) -> bool;
+}
 
 /// The parts of the catalog on which a transaction's results depend. A reader does not lock them.
 pub struct UsedDefinitions {

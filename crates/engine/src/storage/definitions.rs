@@ -2,6 +2,8 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
+use std::any::Any;
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -31,11 +33,12 @@ pub(crate) fn has_equal_definitions(
         true => UsedCode::ViewsAndFunctions,
         false => used.code,
     };
-    let comparison = Comparison { catalogs, used, used_ids, code };
+    let comparison = Comparison { catalogs, used, used_ids, code, reachable_ids: OnceCell::new() };
     let has_equal_results = |read: &CatalogRead| {
-        let query = read.downcast_ref::<RecordedQuery>();
-        query.is_some_and(|query| query.has_equal_results(catalogs, host))
+        downcast_query(read).is_some_and(|query| query.has_equal_results(catalogs, host))
     };
+    let may_use_search_path =
+        |read: &CatalogRead| downcast_query(read).is_none_or(RecordedQuery::may_use_search_path);
     changes.is_empty()
         || (!changes.iter().any(|&change| comparison.is_conflict(change))
             && !used.probed_table_ids.iter().any(|&id| has_new_constraint(catalogs, id))
@@ -44,38 +47,49 @@ pub(crate) fn has_equal_definitions(
             && comparison.used_ids.iter().all(|&id| has_equal_names(catalogs, id, &[]))
             && lookups.get_search_paths().is_some_and(|paths| {
                 // A recorded query has only the schemas that its path had in the old catalog.
-                let has_queries = used.catalog_reads.as_ref().is_none_or(|reads| !reads.is_empty());
+                let reads = used.catalog_reads.as_ref();
+                let uses_paths = reads.is_none_or(|reads| reads.iter().any(may_use_search_path));
                 !comparison.has_rebound_name(&changes, paths)
-                    && (!has_queries || paths.iter().all(|path| has_equal_schemas(catalogs, path)))
+                    && (!uses_paths || paths.iter().all(|path| has_equal_schemas(catalogs, path)))
             })
             && has_equal_partitions(catalogs, used)
             && used.catalog_reads.as_ref().is_some_and(|reads| reads.iter().all(has_equal_results)))
 }
 
+fn downcast_query(read: &CatalogRead) -> Option<&RecordedQuery> {
+    (&**read as &dyn Any).downcast_ref()
+}
+
 /// Returns whether a write to one of the tables among `ids` may call a function of the user's.
 fn may_writes_run_code(catalog: &Catalog, ids: &BTreeSet<Oid>) -> bool {
+    let table_ids = list_family_ids(catalog, ids);
+    catalog.get_triggers().any(|trigger| table_ids.contains(&trigger.table_id))
+        || (add_dependency_ids(catalog, table_ids).into_iter())
+            .any(|id| catalog.get_function(id).is_ok())
+}
+
+/// Returns the tables among `ids`, with their ancestors and partitions.
+fn list_family_ids(catalog: &Catalog, ids: &BTreeSet<Oid>) -> BTreeSet<Oid> {
     let tables = ids.iter().filter_map(|&id| catalog.get_table(id).ok());
     let list_family =
         |table| catalog.list_ancestors(table).chain(catalog.list_descendants(table.id));
-    let mut visited_ids = BTreeSet::from_iter(tables.flat_map(list_family).map(|table| table.id));
-    if catalog.get_triggers().any(|trigger| visited_ids.contains(&trigger.table_id)) {
-        return true;
-    }
-    let mut pending = Vec::from_iter(visited_ids.iter().filter_map(|&id| catalog.get_object(id)));
+    tables.flat_map(list_family).map(|table| table.id).collect()
+}
+
+/// Returns `ids` with the objects on which they depend, at any depth.
+fn add_dependency_ids(catalog: &Catalog, mut ids: BTreeSet<Oid>) -> BTreeSet<Oid> {
+    let mut pending = Vec::from_iter(ids.iter().filter_map(|&id| catalog.get_object(id)));
     while let Some(object) = pending.pop() {
         for dependency in object.list_dependencies() {
             // A column can have the row type of a table, but a foreign key runs none of its code.
             let is_key = matches!(dependency.dependent, Item::ForeignKey(..));
             let id = dependency.referenced.get_object_id();
-            if !is_key && visited_ids.insert(id) {
+            if !is_key && ids.insert(id) {
                 pending.extend(catalog.get_object(id));
             }
         }
-        if object.as_function().is_some() {
-            return true;
-        }
     }
-    false
+    ids
 }
 
 /// Returns the old and the new version of each changed object that all sessions can use.
@@ -118,6 +132,8 @@ struct Comparison<'a> {
     used: &'a UsedDefinitions,
     used_ids: BTreeSet<Oid>,
     code: UsedCode,
+    /// The result of [`Comparison::list_reachable_ids`].
+    reachable_ids: OnceCell<Option<BTreeSet<Oid>>>,
 }
 
 impl Comparison<'_> {
@@ -126,22 +142,22 @@ impl Comparison<'_> {
         let Some(object) = old.or(new) else { return false };
         let is_used = self.used_ids.contains(&object.get_id());
         // A statement that has used a dropped type or extension has named it, or what went with it.
-        let is_altered = old.is_some() && (new.is_some() || is_used);
+        let is_altered =
+            || old.is_some() && (is_used || (new.is_some() && self.may_use_type(object.get_id())));
         match object {
             Object::View(_) => old.is_some() && (is_used || self.code >= UsedCode::Views),
             Object::Function(_) if old.is_some() => {
                 is_used || self.code >= UsedCode::ViewsAndFunctions
             }
-            // New functions are compared separately.
+            // The overloads that a call could have matched are compared separately.
             Object::Function(_) => false,
             // A new label changes no value.
             Object::Enum(old) if let Some(Object::Enum(new)) = new => {
-                let labels = new.definition.get_labels();
-                !old.definition.get_labels().iter().all(|label| labels.contains(label))
+                (!new.definition.has_labels_of(&old.definition) && is_altered())
                     || (is_used && old.definition.name != new.definition.name)
             }
             Object::Enum(_) | Object::Domain(_) | Object::Composite(_) | Object::Extension(_) => {
-                is_altered
+                is_altered()
             }
             Object::Settings(_) => {
                 let [old, new] =
@@ -186,6 +202,25 @@ impl Comparison<'_> {
         }
     }
 
+    fn may_use_type(&self, id: Oid) -> bool {
+        let reachable_ids = self.reachable_ids.get_or_init(|| self.list_reachable_ids());
+        reachable_ids.as_ref().is_none_or(|ids| ids.contains(&id))
+    }
+
+    /// Returns the used objects and all that they depend on, or `None` if a statement may have run a
+    /// view, a function or a policy, which can use any type.
+    fn list_reachable_ids(&self) -> Option<BTreeSet<Oid>> {
+        let catalog = self.catalogs[0];
+        let mut ids = list_family_ids(catalog, &self.used_ids);
+        ids.extend(&self.used_ids);
+        let ids = add_dependency_ids(catalog, ids);
+        let has_code = |&id: &Oid| {
+            matches!(catalog.get_object(id), Some(Object::View(_) | Object::Function(_)))
+                || catalog.has_security_option(id, SecurityOption::RowSecurity)
+        };
+        (self.code == UsedCode::None && !ids.iter().any(has_code)).then_some(ids)
+    }
+
     /// Returns whether a column differs that a statement may have bound without reading its values.
     fn has_changed_column(&self, [old, new]: [&Table; 2]) -> bool {
         let describe = |table: &Table, name: &str| {
@@ -206,13 +241,12 @@ impl Comparison<'_> {
                 && is_unread())
     }
 
-    /// Returns whether a look-up through `paths` finds another relation or type, or a further overload.
+    /// Returns whether a look-up through `paths` finds another relation or type, or other overloads.
     fn has_rebound_name(&self, changes: &[[Option<&Object>; 2]], paths: &[SearchPath]) -> bool {
         let [old, new] = self.catalogs;
-        let moved_objects =
-            changes.iter().flat_map(list_moved_ids).filter_map(|id| new.get_object(id));
-        let changed_objects = changes.iter().filter_map(|versions| versions[1]);
-        new.has_rebound_name(old, changed_objects.chain(moved_objects), paths, &self.used_ids)
+        let changed_ids = changes.iter().filter_map(|[old, new]| old.or(*new)).map(Object::get_id);
+        let moved_ids = changes.iter().flat_map(list_moved_ids);
+        new.has_rebound_name(old, changed_ids.chain(moved_ids), paths, &self.used_ids)
     }
 
     fn is_protected_and_used(&self, table_id: Oid) -> bool {

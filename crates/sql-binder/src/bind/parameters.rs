@@ -78,6 +78,18 @@ impl Parameters {
         self
     }
 
+    /// Returns the objects that define the types of the parameters, which a client can declare by OID.
+    pub fn list_type_ids(&self, catalog: &Catalog) -> impl Iterator<Item = Oid> {
+        self.entries.iter().flat_map(|entry| {
+            let row_id = entry.row_type.map(|row_type| {
+                let composite = catalog.find_element_composite(row_type);
+                composite.map_or(get_row_type_owner(row_type.get_oid()), |composite| composite.id)
+            });
+            let enum_id = ValueType::Scalar(entry.data_type).get_object_id();
+            [enum_id, entry.nominal_oid, row_id].into_iter().flatten()
+        })
+    }
+
     /// Returns whether `expr` is a parameter of type `text` that replaces no literal.
     pub(super) fn is_text_parameter(&self, expr: &Expr) -> bool {
         matches!(expr.kind, ExprKind::Parameter(index)

@@ -26,7 +26,7 @@ pub use session::{SessionFunction, list_session_functions};
 pub use user_function::{USER_AGGREGATE, UserAggregate};
 
 use crate::environment::{CompileContext, Environment};
-use crate::system_catalog::{CatalogFunction, CatalogQuery, SystemRelation};
+use crate::system_catalog::{CatalogFunction, CatalogQuery, RowUsage, SystemRelation};
 use crate::tree::Comparison;
 
 /// A routine together with the concrete types of one call.
@@ -308,15 +308,8 @@ impl Callee {
                 body(self, arguments, environment)
             }
             Routine::SystemRelation(relation) => {
-                environment.record_catalog_query(&|| {
-                    CatalogQuery::Relation(relation, arguments.first().cloned())
-                });
-                let rows = relation.read_rows(
-                    arguments.first(),
-                    environment.get_catalog(),
-                    environment.get_host(),
-                )?;
-                Ok(Box::new(rows.into_iter().map(Ok)))
+                let get_usage = || RowUsage::from_whole_relation(relation);
+                relation.open_rows(arguments.first(), &get_usage, environment)
             }
             _ => Err(self.create_misuse_error()),
         }

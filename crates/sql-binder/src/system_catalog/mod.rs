@@ -32,7 +32,7 @@ pub use definition::SystemRelation;
 pub use function::{CatalogFunction, find_functions};
 pub use object_name::parse_object_name;
 pub use object_name::{format_object_name, parse_stored_name, resolve_object_name};
-pub use recorded_query::{CatalogQuery, RecordedQuery};
+pub use recorded_query::{CatalogQuery, RecordedQuery, RowUsage, SystemRowFilter};
 pub use roles::explode_acl;
 
 use celldb_sql_catalog::{Catalog, OWNER_ROLE_ID as OWNER_OID, Oid, PUBLIC_SCHEMA};

@@ -142,7 +142,7 @@ impl<'a> Class<'a> {
     }
 }
 
-const PG_NAMESPACE_OID: Oid = 2615;
+pub(super) const PG_NAMESPACE_OID: Oid = 2615;
 const PG_DB_ROLE_SETTING_OID: Oid = 2964;
 
 /// Returns the OID of the system catalog that lists `object`.

@@ -7,6 +7,7 @@ use celldb_sql_planner::plan::{Callee, PlanNode, Scalar, ScalarKind, SetCall, Sl
 use celldb_sql_types::{RowIterator, SqlResult, Value, count_steps};
 
 use super::stored_input::{ReadPosition, StoredInput};
+use super::system_scan::SystemScan;
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
@@ -37,6 +38,7 @@ struct Call {
     arguments: Range<Register>,
     columns: Box<[Register]>,
     is_in_select_list: bool,
+    system_scan: Option<SystemScan>,
 }
 
 struct SetCalls<'p> {
@@ -49,11 +51,13 @@ struct SetCalls<'p> {
 }
 
 impl Compiler<'_> {
+    /// `system_scan` is present only for a single call.
     pub(super) fn compile_set_calls(
         &mut self,
         input: Option<&PlanNode>,
         calls: &[SetCall],
         ordinality: Option<Slot>,
+        mut system_scan: Option<SystemScan>,
     ) -> SqlResult<BoxedNode> {
         let is_in_select_list = input.is_some();
         let input = match input {
@@ -68,6 +72,7 @@ impl Compiler<'_> {
                 program: builder.finish(),
                 columns: to_registers(&call.columns),
                 is_in_select_list,
+                system_scan: system_scan.take(),
             }
         };
         let ordinality = ordinality.map(Slot::get_index);
@@ -101,6 +106,9 @@ impl Call {
     fn open_rows(&self, registers: &mut [Value], execution: &Execution) -> SqlResult<RowIterator> {
         self.program.run(registers, execution)?;
         let (arguments, environment) = (&registers[self.arguments.clone()], &execution.environment);
+        if let Some(scan) = &self.system_scan {
+            return scan.open_rows(arguments.first(), registers, execution);
+        }
         if self.callee.returns_set() {
             let open = if self.is_in_select_list { Callee::open_values } else { Callee::open_rows };
             return open(&self.callee, arguments.iter().map(Value::copy).collect(), environment);

@@ -38,10 +38,11 @@ mod set_operation;
 mod sort;
 mod stored_input;
 mod subplan;
+mod system_scan;
 mod values;
 mod window;
 
-use celldb_sql_planner::plan::{NodeKind, PlanNode};
+use celldb_sql_planner::plan::{NodeKind, PlanNode, Scalar};
 use celldb_sql_types::{SqlResult, Value, count_steps};
 
 pub(crate) use self::common_table::{CommonTableNode, CommonTableRows};
@@ -50,6 +51,7 @@ pub(crate) use self::read_ahead::{ReadAhead, RowLoader, is_repeatable};
 pub(crate) use self::read_narrowing::NarrowingFilters;
 pub(crate) use self::recursion::WorkTables;
 pub(crate) use self::subplan::{SubplanCall, SubplanNode};
+pub(crate) use self::system_scan::SchemaFilters;
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 
@@ -97,23 +99,36 @@ pub(crate) trait Operator {
 
 impl Compiler<'_> {
     pub fn compile_node(&mut self, plan: &PlanNode) -> SqlResult<BoxedNode> {
+        self.compile_filter_input(plan, &[])
+    }
+
+    /// Compiles `plan` for a consumer that discards each row that fails one of `conditions`.
+    fn compile_filter_input(
+        &mut self,
+        plan: &PlanNode,
+        conditions: &[Scalar],
+    ) -> SqlResult<BoxedNode> {
         count_steps(1)?;
         let node = match &plan.kind {
             NodeKind::Scan(scan) => self.compile_scan(scan),
             NodeKind::PartitionScan(scan) => self.compile_partition_scan(scan, &plan.output),
             NodeKind::Values { columns, rows } => self.compile_values(columns, rows),
             NodeKind::FunctionScan { calls, ordinality } => {
-                self.compile_set_calls(None, calls, *ordinality)
+                let system_scan = system_scan::SystemScan::new(plan, conditions, self);
+                self.compile_set_calls(None, calls, *ordinality, system_scan)
             }
             NodeKind::ProjectSet { input, calls } => {
-                self.compile_set_calls(Some(input), calls, None)
+                self.compile_set_calls(Some(input), calls, None, None)
             }
             NodeKind::Filter { input, conditions } => self.compile_filter(input, conditions),
             NodeKind::OneTimeFilter { input, conditions } => {
                 self.compile_one_time_filter(input, conditions)
             }
             NodeKind::Project { input, projection } => self.compile_project(input, projection),
-            NodeKind::Join(join) => self.compile_join(join),
+            NodeKind::Join(join) => {
+                self.schema_filters.derive_from_join(plan);
+                self.compile_join(join)
+            }
             NodeKind::HashLookup { input, keys, values } => {
                 self.compile_hash_lookup(input, keys, values)
             }

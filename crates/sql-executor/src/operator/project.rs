@@ -33,7 +33,7 @@ impl Compiler<'_> {
         input: &PlanNode,
         conditions: &[Scalar],
     ) -> SqlResult<BoxedNode> {
-        let input = self.compile_node(input)?;
+        let input = self.compile_filter_input(input, conditions)?;
         Ok(Box::new(ProgramNode { input, program: self.compile_conditions(conditions) }))
     }
 

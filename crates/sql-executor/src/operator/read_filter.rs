@@ -64,12 +64,16 @@ pub(super) struct LateFilter(OnceCell<BoundExpression>);
 
 /// Returns whether `scalar` can become a [`ScanExpression`].
 pub(super) fn is_detachable(scalar: &Scalar, scan: &TableScan) -> bool {
+    let is_undecoded = |slot| scan.columns.iter().all(|column| column.1 != slot);
+    let is_row_id = |slot| scan.row_id == Some(slot) && is_undecoded(slot);
+    is_immutable(scalar) && !scalar.contains(&|part| part.as_slot().is_some_and(is_row_id))
+}
+
+/// Returns whether `scalar` depends only on its slots and parameters, and runs no user's code.
+pub(super) fn is_immutable(scalar: &Scalar) -> bool {
     !scalar.contains(&|part| match &part.kind {
         ScalarKind::Call { callee, .. } => {
             callee.volatility != Volatility::Immutable || callee.get_user_function_id().is_some()
-        }
-        ScalarKind::Slot(slot) => {
-            scan.row_id == Some(*slot) && scan.columns.iter().all(|column| column.1 != *slot)
         }
         kind => matches!(kind, ScalarKind::Subplan { .. }),
     })
@@ -79,7 +83,7 @@ impl ScanExpression {
     /// `constant_slots` have the same values throughout an execution.
     pub fn new(
         scalar: Scalar,
-        scan: &TableScan,
+        columns: &[(usize, Slot)],
         constant_slots: &[Slot],
         compiler: &mut Compiler,
     ) -> Self {
@@ -87,7 +91,7 @@ impl ScanExpression {
         let (catalog, mut operands) = (compiler.catalog, FxHashMap::default());
         let mut locate_operand = |operand: &Scalar| {
             let slot = operand.as_slot();
-            if let Some(&(index, _)) = scan.columns.iter().find(|column| Some(column.1) == slot) {
+            if let Some(&(index, _)) = columns.iter().find(|column| Some(column.1) == slot) {
                 return RowOperand::Column(index);
             }
             let register = compiler.create_builder().add_value(operand);
@@ -115,7 +119,7 @@ impl ScanExpression {
         let conditions = Vec::from_iter(conditions.cloned());
         let condition =
             Scalar { data_type: conditions.first()?.data_type, kind: ScalarKind::And(conditions) };
-        Some(Self::new(condition, scan, &[], compiler))
+        Some(Self::new(condition, &scan.columns, &[], compiler))
     }
 
     /// Returns `None` if the values are too large to keep. The read then covers its whole range.
@@ -134,6 +138,10 @@ impl ScanExpression {
 }
 
 impl BoundExpression {
+    pub fn has_equal_operands(&self, other: &Self) -> bool {
+        *self.constants == *other.constants && *self.arguments == *other.arguments
+    }
+
     pub fn evaluate(&self, row: &[Value], context: &dyn Context) -> SqlResult<Value> {
         self.code.program.evaluate_with(row, &self.constants, &self.arguments, context)
     }
@@ -246,7 +254,7 @@ impl LateConditions {
         let constant_slots = Vec::from_iter(constants.map(|(slot, _)| *slot));
         Some(Self {
             operands: compiler.compile_projection(&operands),
-            condition: ScanExpression::new(condition, scan, &constant_slots, compiler),
+            condition: ScanExpression::new(condition, &scan.columns, &constant_slots, compiler),
         })
     }
 

@@ -105,8 +105,9 @@ impl Compiler<'_> {
                     part.as_slot().is_some_and(|slot| scan.columns.iter().all(|own| own.1 != slot))
                 };
                 if keys.iter().all(|key| is_detachable(key, scan) && !key.contains(&is_foreign)) {
-                    let keys =
-                        keys.into_iter().map(|key| ScanExpression::new(key, scan, &[], self));
+                    let keys = keys
+                        .into_iter()
+                        .map(|key| ScanExpression::new(key, &scan.columns, &[], self));
                     sources.push((ScanId::new(scan), keys.collect()));
                 }
             }

@@ -101,6 +101,7 @@ impl DataStatement {
         let calls = &findings.eager_calls;
         let mut used_ids = findings.usage.object_ids.clone();
         used_ids.extend(findings.row_type_oids.iter().chain(&findings.lookup_ids));
+        used_ids.extend(binder.parameters.list_type_ids(catalog));
         used_ids.extend(tree.table_locks.iter().map(|lock| lock.table_id));
         let ((partition_samples, schemas), schema_bytes) = measure_allocations(|| {
             let samples =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use celldb_sql_binder::system_catalog::find_relation_by_oid;
-use celldb_sql_catalog::{Catalog, SearchPath};
+use celldb_sql_catalog::{Catalog, Object, SearchPath};
 use celldb_sql_executor::testing::TestSession;
 use celldb_sql_parser::ast::QualifiedName;
 
@@ -97,7 +97,8 @@ fn validation_repeats_a_lookup_only_for_a_possible_new_match() {
     ] {
         session.query_rows(definition);
         let new = get_catalog(&mut session).track_reads();
-        let is_rebound = new.has_rebound_name(&old, new.get_objects(), &paths, &read_ids);
+        let ids = new.get_objects().map(Object::get_id);
+        let is_rebound = new.has_rebound_name(&old, ids, &paths, &read_ids);
         assert_eq!(is_rebound, expected, "{definition}");
         assert_eq!(!new.list_read_ids().is_empty(), expects_lookup, "{definition}");
     }

@@ -15,6 +15,8 @@ use crate::{
 
 /// With more reads of the system catalogs, any change of a permanent object is a conflict.
 const MAX_CATALOG_READ_COUNT: usize = 1024;
+/// A read that duplicates one of this many last reads is not recorded again.
+const MAX_COMPARED_READ_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct DefinitionUse {
@@ -138,7 +140,11 @@ impl Transaction {
         if reads.len() == MAX_CATALOG_READ_COUNT {
             self.definition_use.record_whole_catalog();
         } else if self.records_reads() {
-            reads.push(create_read());
+            let read = create_read();
+            let mut last_reads = reads.iter().rev().take(MAX_COMPARED_READ_COUNT);
+            if !last_reads.any(|other| other.is_duplicate(&*read)) {
+                reads.push(read);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! `CELLDB_SEEDS=FIRST..END` selects other seeds. See docs/testing.md.
 
 mod catalog_changes;
+mod catalog_queries;
 mod checker;
 mod commit_order;
 mod history;

@@ -213,6 +213,85 @@ fn a_writer_conflicts_with_ddl_that_changes_what_its_compilation_has_read() {
 }
 
 #[test]
+fn a_writer_conflicts_with_a_new_signature_of_an_overload_that_it_has_not_called() {
+    const CALL: &str = "SELECT abs('1')";
+    const PAIR: &str = "CREATE FUNCTION abs(first text, second int) RETURNS int RETURN 2";
+    const DEFAULT: &str =
+        "CREATE OR REPLACE FUNCTION abs(first text, second int = 0) RETURNS int RETURN 2";
+    const BODY: &str =
+        "CREATE OR REPLACE FUNCTION abs(first text, second int) RETURNS int RETURN 3";
+    let in_schema = |text: &str, schema| text.replace("abs(", &format!("{schema}.abs("));
+    let probe = |call| {
+        format!("DO $$ BEGIN EXECUTE 'SELECT {call}'; EXCEPTION WHEN OTHERS THEN NULL; END $$")
+    };
+    let hidden_default = format!("{}; {DEFAULT}", in_schema(PAIR, "early"));
+    let unnamed = "CREATE FUNCTION abs(text, int) RETURNS int RETURN 2";
+    let ambiguous = "CREATE FUNCTION get_fee(date) RETURNS int RETURN 1;
+        CREATE FUNCTION get_fee(uuid) RETURNS int RETURN 2";
+    let other_name = "CREATE FUNCTION get_fee(text) RETURNS int RETURN 2";
+    for (setup, query, definition, expected) in [
+        (PAIR, CALL, DEFAULT, "40001"),
+        (PAIR, CALL, BODY, "COMMIT"),
+        (PAIR, CALL, "COMMENT ON FUNCTION abs(text, int) IS 'unused'", "COMMIT"),
+        (PAIR, "SELECT pg_catalog.abs('1')", DEFAULT, "COMMIT"),
+        (PAIR, &probe("public.abs(''1'')"), DEFAULT, "40001"),
+        (unnamed, &probe("abs(first => ''1'', second => 2)"), BODY, "40001"),
+        (&in_schema(PAIR, "other"), CALL, &in_schema(DEFAULT, "other"), "COMMIT"),
+        (&hidden_default, CALL, "DROP FUNCTION early.abs(text, int)", "40001"),
+        (&hidden_default, CALL, "DROP SCHEMA early CASCADE", "40001"),
+        (ambiguous, &probe("get_fee(NULL)"), "DROP FUNCTION get_fee(uuid)", "40001"),
+        (other_name, CALL, "DROP FUNCTION get_fee(text)", "COMMIT"),
+    ] {
+        let setup = format!("CREATE SCHEMA early; CREATE SCHEMA other; {setup}");
+        let begin = format!("SET search_path = early, public; BEGIN; {query}");
+        check_steps(&setup, &[&begin, definition, WRITE_AND_COMMIT], expected);
+        check_steps(&setup, &[&format!("{begin}; {WRITE}"), definition, "COMMIT"], expected);
+    }
+}
+
+#[test]
+fn a_writer_conflicts_only_with_a_change_of_a_type_that_it_may_have_used() {
+    let setup = "CREATE DOMAIN amount AS int;
+        CREATE TABLE items (net amount); CREATE TABLE states (state status[]);
+        CREATE TABLE checked (total int CHECK (total::amount > 0 AND 'open'::status < 'paid'));
+        CREATE VIEW prices AS SELECT (1::amount)::int, 'paid'::status::text;
+        CREATE FUNCTION get_price() RETURNS text LANGUAGE plpgsql
+            AS $$ BEGIN RETURN 1::amount; END $$;
+        CREATE TABLE guarded (total int); GRANT ALL ON guarded TO teller;
+        ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY positive ON guarded USING (total::amount > 0);
+        CREATE TYPE size AS ENUM ('small'); CREATE TABLE boxes (sizes size[]);
+        CREATE TYPE pair AS (id int); CREATE EXTENSION citext";
+    const CHECK: &str = "ALTER DOMAIN amount ADD CHECK (VALUE > 5)";
+    const ATTRIBUTE: &str = "ALTER TYPE pair ADD ATTRIBUTE note text";
+    const RENAME: &str = "ALTER TYPE size RENAME VALUE 'small' TO 'tiny'";
+    for (query, definition, expected) in [
+        ("TABLE savings", CHECK, "COMMIT"),
+        ("TABLE savings", ATTRIBUTE, "COMMIT"),
+        ("TABLE savings", RENAME, "COMMIT"),
+        ("TABLE savings", "COMMENT ON DOMAIN amount IS 'cents'", "COMMIT"),
+        ("TABLE savings", "COMMENT ON EXTENSION citext IS 'emails'", "COMMIT"),
+        ("TABLE states", CHECK, "COMMIT"),
+        ("SELECT 1::amount", CHECK, "40001"),
+        ("TABLE items", CHECK, "40001"),
+        ("TABLE checked", CHECK, "40001"),
+        ("TABLE prices", CHECK, "40001"),
+        ("SELECT get_price()", CHECK, "40001"),
+        ("DO $$ DECLARE total amount := 1; BEGIN END $$", CHECK, "40001"),
+        ("SET ROLE teller; TABLE guarded", CHECK, "40001"),
+        ("TABLE boxes", RENAME, "40001"),
+        ("SELECT '(1)'::pair", ATTRIBUTE, "40001"),
+        (
+            "COMMIT; PREPARE echo (size) AS SELECT $1; BEGIN; EXECUTE echo ('small')",
+            RENAME,
+            "40001",
+        ),
+    ] {
+        check_steps(setup, &[&format!("BEGIN; {query}"), definition, WRITE_AND_COMMIT], expected);
+    }
+}
+
+#[test]
 fn a_writer_with_many_search_paths_conflicts_only_with_ddl_that_rebinds_a_name() {
     let begin = "BEGIN; DO $$ BEGIN FOR tenant IN 1..1000 LOOP
         PERFORM set_config('search_path', format('tenant_%s, public', tenant), true);
