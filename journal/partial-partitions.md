@@ -43,7 +43,7 @@ Two rules end that cycle. Only the winner of such a duel backs off, so the next 
 
 No random seed noticed when a takeover's claim expired under a long delay, because one slow log node is soon replaced. The draw now also delays all log nodes of a surviving zone. That showed another stall: over slow links the demand for a repair came after a change of the map's members, which then cost two slow takeovers of the map; 1% of 100,000 seeds failed. Such changes now wait for every group that lacks a quorum and can get one. Without the rule on claims, 9 of the 200 fixed seeds fail.
 
-Seed **5,000,271** still breaks the limit, as the only one of 300 from 5,000,000. Its client's gateway is in a zone that is gray for a part of the time, and keeps changing between direct and relayed paths that all fail. The likely cause is that such a gateway gives a group up only after 16 failure timeouts, which are 9.6 s there. It is not fixed.
+Seed **5,000,271** broke the limit with a gateway that [kept changing its path](bug-changing-paths-keep-clients.md).
 
 ## Separate machines
 

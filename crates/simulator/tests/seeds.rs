@@ -93,6 +93,11 @@ fn gateway_yields_to_a_peer_that_reaches_the_owner_through_a_relay() {
 }
 
 #[test]
+fn single_pongs_of_changing_paths_do_not_keep_a_client_at_its_gateway() {
+    check_seeds(5_000_271..5_000_272, run_seed_with_partial_failures, &["takeovers"]);
+}
+
+#[test]
 fn repeats_run_from_its_seed() {
     for seed in 0..5 {
         assert_eq!(run_seed(seed), run_seed(seed));

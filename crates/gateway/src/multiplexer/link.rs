@@ -36,6 +36,8 @@ pub(super) struct Link {
     /// Ticks since the direct path last answered a probe.
     probe_age: u32,
     fallback_tick_count: u32,
+    /// While the path is unconfirmed, how many pongs precede the replies to the held requests.
+    early_pong_count: Option<u64>,
     window: AttachmentWindow,
 }
 
@@ -52,6 +54,7 @@ impl Link {
             answered_probe_count: 0,
             probe_age: u32::MAX,
             fallback_tick_count: 0,
+            early_pong_count: None,
             window: AttachmentWindow::default(),
         }
     }
@@ -98,8 +101,15 @@ impl Link {
         })
     }
 
+    /// Returns whether the path is new, and has not lasted long enough to answer a held request. Those
+    /// are sent after its first pong, so that takes a pong to a later ping.
+    pub fn is_path_unconfirmed(&self) -> bool {
+        self.early_pong_count.is_some()
+    }
+
     /// Returns whether the pong has opened the window.
     pub fn record_pong(&mut self) -> bool {
+        self.early_pong_count = self.early_pong_count.and_then(|count| count.checked_sub(1));
         let AttachmentWindow { unanswered_ping_count, awaited_pong_count, .. } = &mut self.window;
         *unanswered_ping_count = unanswered_ping_count.saturating_sub(1);
         std::mem::replace(awaited_pong_count, awaited_pong_count.saturating_sub(1)) == 1
@@ -116,6 +126,9 @@ impl Link {
     pub fn accept_index(&mut self, index: u64) -> bool {
         if index != self.received_count {
             return false;
+        }
+        if index == 0 && self.is_path_unconfirmed() {
+            self.early_pong_count = Some(self.window.unanswered_ping_count);
         }
         self.received_count += 1;
         self.silent_tick_count = 0;
@@ -160,6 +173,7 @@ impl Link {
             tracing::info!(compute = %self.id.compute, %next_hop, "changing the path to a compute node");
             self.next_hop = next_hop;
             self.silent_tick_count = 0;
+            self.early_pong_count = Some(0);
             self.reopen();
         }
     }
@@ -182,5 +196,22 @@ mod tests {
             link.next_hop
         });
         assert_eq!(next_hops, [compute, compute, peer]);
+    }
+
+    #[test]
+    fn confirms_new_path_only_by_pong_to_ping_that_follows_its_first_pong() {
+        let (gateway, compute, peer) = (NodeId(1), NodeId(2), NodeId(3));
+        let id = LinkId { gateway, gateway_boot: BootId(1), compute, generation: 1 };
+        let mut link = Link::new(id, 3);
+        assert!(!link.is_path_unconfirmed());
+        (0..3).for_each(|_| link.handle_tick(Some(peer), false));
+        (0..2).for_each(|_| drop(link.send(ToCompute::Ping)));
+        let states = [0, 1, 2].map(|index| {
+            assert!(link.accept_index(index));
+            link.record_pong();
+            link.send(ToCompute::Ping);
+            link.is_path_unconfirmed()
+        });
+        assert_eq!(states, [true, true, false]);
     }
 }

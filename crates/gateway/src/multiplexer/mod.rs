@@ -398,7 +398,9 @@ impl Multiplexer {
         match body {
             ToGateway::Pong { served_groups, covered_groups } => {
                 is_route_opened |= link.record_pong();
-                self.reachability.record_coverage(covered_groups);
+                if !link.is_path_unconfirmed() {
+                    self.reachability.record_coverage(covered_groups);
+                }
                 is_route_opened |= self.update_routes(served_groups);
             }
             ToGateway::FragmentReceived(id) => {

@@ -16,8 +16,8 @@ use celldb_protocol::{GroupId, NodeId, ZoneId};
 const ISOLATED_TIMEOUT_FACTOR: f64 = 1.5;
 /// Likewise if one zone is in contact. The other is then probably dark, and the owner merely busy.
 const CONNECTED_TIMEOUT_FACTOR: f64 = 8.0;
-/// Replaces both in a gray zone, where four losses of one packet hold up a link for 3 s.
-const GRAY_TIMEOUT_FACTOR: f64 = 16.0;
+/// Replaces both in a gray zone, where five losses of one packet hold up a link for 6.2 s.
+const GRAY_TIMEOUT_FACTOR: f64 = 12.0;
 /// Replaces that once no other zone has been in contact for as many failure timeouts.
 const GRAY_ISOLATED_TIMEOUT_FACTOR: f64 = 5.0;
 /// A peer is better connected once it has reached one compute node, and this gateway has not, for this
@@ -139,7 +139,7 @@ mod tests {
 
     #[test]
     fn gateway_in_gray_zone_waits_for_retransmissions() {
-        for (has_contact, expected_tick) in [(false, 31), (true, 97)] {
+        for (has_contact, expected_tick) in [(false, 31), (true, 73)] {
             let mut reachability = Reachability::new([ZoneId(1), ZoneId(2)], 6);
             reachability.set_gray_zone(true);
             let cut_off_tick = (1..1000).find(|_| {
