@@ -21,7 +21,7 @@
 | Filter by the OID that the schema had | If `pg_class` has no matching row, the join never reads `pg_namespace`, so a new schema with that table would be missed |
 | Repeat a query under each search path that has changed | After one move to a later catalog, the path counts as unchanged, and a later table in the new schema would be missed |
 
-**Result.** In the replay, the history row is inserted before the migration commits, after it, or on the same connection, as Liquibase, Alembic and Rails do. No migration commits without it. Six kinds [still get 55P03](bug-code-change-stops-writers.md) and roll back.
+**Result.** In the replay, the history row is inserted before the migration commits, after it, or on the same connection, as Liquibase, Alembic and Rails do. No migration commits without it. Six kinds [still get 55P03](bug-new-enum-label-stops-writers.md) and roll back, and five are unsupported.
 
 **Limit.** A migration that changes what the tool has read still conflicts, such as one that renames the history table. So does any new schema, if a query joins `pg_namespace` without a condition on it.
 

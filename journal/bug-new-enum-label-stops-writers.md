@@ -15,6 +15,6 @@
 
 **Cost.** A serializable writer that has read a table with an enum column and stays open for over 0.5 s gets 40001 if that table changes. The DDL used to wait for it.
 
-**Open.** `RENAME VALUE`, `ALTER DOMAIN`, a change of a composite type and any change of a publication still exclude all writers. Those hold labels as text, and have not checked or captured their earlier rows. No rule was found that lets them continue at `READ COMMITTED`.
+**Open.** `RENAME VALUE`, `ALTER DOMAIN`, a change of a composite type and any change of a publication still exclude all writers. An open writer holds labels as text, and has not checked or captured its earlier rows. No rule was found that lets it continue at `READ COMMITTED`.
 
 **Tests.** `change_of_code_stops_no_writer_before_its_commit`, `waiting_statement_reads_a_label_that_was_added_during_its_wait` and `open_writer_commits_beside_a_new_label_or_gets_a_conflict`. `known_issue_change_of_a_domain_or_a_publication_stops_all_writers` shows what is open.
