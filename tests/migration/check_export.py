@@ -253,6 +253,19 @@ def check_load_refuses_view_with_other_rows(servers: Servers) -> None:
         assert capture_load(servers, copy_url, dump, "-c app.tenant=a -c timezone=Asia/Tokyo") == (0, "")
 
 
+def check_load_refuses_view_that_another_role_filters(servers: Servers) -> None:
+    script = """CREATE TABLE t AS SELECT 'a' AS tenant; CREATE ROLE reporter; GRANT SELECT ON t TO reporter;
+        CREATE POLICY p ON t USING (tenant = current_setting('app.tenant', true));
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE MATERIALIZED VIEW outdated AS TABLE t;
+        INSERT INTO t VALUES ('b'); GRANT CREATE ON SCHEMA public TO reporter; GRANT reporter TO CURRENT_USER;
+        CREATE VIEW report AS TABLE t; ALTER VIEW report OWNER TO reporter;
+        SET app.tenant = 'a'; CREATE MATERIALIZED VIEW filtered AS TABLE report"""
+    with servers.create_celldb_database() as url, servers.create_celldb_database() as copy_url:
+        servers.run_psql(url, script)
+        status, messages = capture_load(servers, copy_url, servers.export_database(url))
+        assert status != 0 and "view public.filtered has 0 rows" in messages, messages
+
+
 def known_issue_violated_key_of_partitioned_table_stops_load(servers: Servers) -> None:
     script = """CREATE TABLE accounts (id int PRIMARY KEY);
         CREATE TABLE entries (id int REFERENCES accounts) PARTITION BY LIST (id);
@@ -304,6 +317,7 @@ def main() -> int:
         check_export_runs_no_function,
         check_previous_export_finds_only_sequences,
         check_load_refuses_view_with_other_rows,
+        check_load_refuses_view_that_another_role_filters,
         known_issue_violated_key_of_partitioned_table_stops_load,
         known_issue_shadowed_join_of_citext_is_not_printed,
         check_export_skips_row_count_of_unreadable_view,

@@ -10,7 +10,7 @@ use super::checks::adapt_checks;
 use super::settings::Settings;
 use super::user_schema::append_alias_expansion;
 use super::{queries, query_catalog};
-use crate::definition_text::{has_any_word, list_words};
+use crate::definition_text::list_words;
 
 /// A statement that creates the object `oid`.
 pub struct Definition {
@@ -117,17 +117,25 @@ async fn list_filtered_views(
     code: &[Definition],
     names: &[Definition],
 ) -> anyhow::Result<Vec<String>> {
+    let mut tables: Vec<(String, Vec<Oid>)> = Vec::new();
+    for row in query_catalog(client, queries::TABLES_WITH_POLICIES).await? {
+        tables.push((row.try_get(0)?, row.try_get(1)?));
+    }
     let mut view_names = Vec::new();
-    for row in query_catalog(client, queries::VIEWS_BESIDE_POLICIES).await? {
-        let (oid, mut words): (Oid, Vec<&str>) = (row.try_get(1)?, row.try_get(2)?);
-        if words.is_empty() {
-            continue;
-        }
-        words.push("execute");
+    if tables.is_empty() {
+        return Ok(view_names);
+    }
+    for row in query_catalog(client, queries::READABLE_MATERIALIZED_VIEWS).await? {
+        let oid = row.try_get(1)?;
         let user = Definition { oid, statement: String::new(), required_oids: vec![oid] };
         let oids = find_required_oids(&[user], &[], code, names);
-        if code.iter().any(|part| oids.contains(&part.oid) && has_any_word(&part.statement, &words))
-        {
+        let parts = code.iter().filter(|part| oids.contains(&part.oid));
+        let words: HashSet<_> = parts.flat_map(|part| list_words(&part.statement)).collect();
+        let is_filtered = |(table_name, subject_oids): &(String, Vec<Oid>)| {
+            (words.contains(table_name) || words.contains("execute"))
+                && subject_oids.iter().any(|oid| oids.contains(oid))
+        };
+        if tables.iter().any(is_filtered) {
             view_names.push(row.try_get(0)?);
         }
     }

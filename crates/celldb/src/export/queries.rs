@@ -371,13 +371,16 @@ const MATERIALIZED_VIEWS: &str = r"
 pub const REFRESH_TARGETS: &str = "
     SELECT relation_name, oid, relispopulated FROM relations WHERE relkind = 'm' ORDER BY oid";
 
-/// The populated, readable materialized views, with the names of the tables whose policies apply to
-/// their owners.
-pub const VIEWS_BESIDE_POLICIES: &str = "
-    SELECT relation_name, oid, ARRAY(SELECT t.relname::text FROM relations t
-        WHERE t.relrowsecurity AND (t.relforcerowsecurity OR t.relowner <> v.relowner))
-    FROM relations v WHERE relkind = 'm' AND relispopulated
+pub const READABLE_MATERIALIZED_VIEWS: &str = "
+    SELECT relation_name, oid FROM relations WHERE relkind = 'm' AND relispopulated
         AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid";
+
+/// The tables with row security, and the views and functions that run as a role to which it applies.
+pub const TABLES_WITH_POLICIES: &str = ", role_changes (oid, owner_oid) AS (
+        SELECT oid, relowner FROM relations WHERE relkind IN ('v', 'm')
+        UNION ALL SELECT oid, proowner FROM functions WHERE prosecdef)
+    SELECT relname::text, ARRAY(SELECT c.oid FROM role_changes c WHERE relforcerowsecurity OR owner_oid <> relowner)
+    FROM relations WHERE relrowsecurity";
 
 const VIEW_STUBS: &str = concat!(
     "SELECT format('CREATE VIEW %s AS SELECT %s', relation_name, outputs), c.oid, ",
