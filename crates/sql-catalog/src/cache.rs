@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use celldb_quota::{Account, Charge, count_allocations, find_account};
 use celldb_sql_types::{
-    BYTES_PER_STEP, SqlResult, check_statement_failure, count_steps, sql_error,
+    BYTES_PER_STEP, SharedBorrow, SqlResult, check_statement_failure, count_steps, sql_error,
 };
 
 use super::id_map::{IdMap, Summary};
@@ -60,8 +60,8 @@ impl<T> WeakCache<T> {
 }
 
 /// A cache is valid between any two of its operations, so a poisoned lock is usable.
-fn lock_cache<T>(cache: &Mutex<T>) -> MutexGuard<'_, T> {
-    cache.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock_cache<T>(cache: &Mutex<T>) -> SharedBorrow<MutexGuard<'_, T>> {
+    SharedBorrow::new(cache.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
 /// A stored object must load even if its database is at its limit.

@@ -4,7 +4,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use celldb_sql_catalog::Oid;
-use celldb_sql_types::{Timestamp, Value};
+use celldb_sql_types::{SharedBorrow, Timestamp, Value};
 use celldb_transaction::Row;
 use hashlink::LruCache;
 
@@ -81,8 +81,8 @@ impl SampleCache {
         Some(rows)
     }
 
-    fn lock_samples(&self) -> MutexGuard<'_, Samples> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_samples(&self) -> SharedBorrow<MutexGuard<'_, Samples>> {
+        SharedBorrow::new(self.0.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 

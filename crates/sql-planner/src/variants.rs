@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use celldb_sql_binder::tree::Statement;
-use celldb_sql_types::{SqlResult, check_statement_failure};
+use celldb_sql_types::{SharedBorrow, SqlResult, check_statement_failure};
 
 use crate::estimate::Probe;
 use crate::plan::PhysicalPlan;
@@ -75,7 +75,8 @@ impl<T> PlanVariants<T> {
             node_count,
         });
         check_statement_failure()?;
-        let mut variants = self.variants.write().unwrap_or_else(PoisonError::into_inner);
+        let mut variants =
+            SharedBorrow::new(self.variants.write().unwrap_or_else(PoisonError::into_inner));
         *variants =
             [&variant].into_iter().chain(variants.iter()).take(variant_count).cloned().collect();
         Ok(variant)

@@ -49,10 +49,17 @@ impl Drop for NoYieldGuard {
 #[derive(Default)]
 pub struct SharedCell<T>(RefCell<T>);
 
-/// A borrow of a [`SharedCell`].
+/// A borrow of a [`SharedCell`], or the guard of a lock, for which another statement would block the thread.
 pub struct SharedBorrow<Reference> {
     reference: Reference,
     _guard: NoYieldGuard,
+}
+
+impl<Reference> SharedBorrow<Reference> {
+    #[inline]
+    pub fn new(reference: Reference) -> Self {
+        Self { reference, _guard: NoYieldGuard::begin() }
+    }
 }
 
 impl<T> SharedCell<T> {
@@ -63,13 +70,13 @@ impl<T> SharedCell<T> {
     #[inline]
     #[track_caller]
     pub fn borrow(&self) -> SharedBorrow<Ref<'_, T>> {
-        SharedBorrow { reference: self.0.borrow(), _guard: NoYieldGuard::begin() }
+        SharedBorrow::new(self.0.borrow())
     }
 
     #[inline]
     #[track_caller]
     pub fn borrow_mut(&self) -> SharedBorrow<RefMut<'_, T>> {
-        SharedBorrow { reference: self.0.borrow_mut(), _guard: NoYieldGuard::begin() }
+        SharedBorrow::new(self.0.borrow_mut())
     }
 
     #[track_caller]

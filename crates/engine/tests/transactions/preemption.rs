@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use celldb_engine::{EngineOptions, block_on, run_coroutine};
-use celldb_sql_types::sql_error;
+use celldb_sql_binder::CompileContext;
+use celldb_sql_types::{Jsonb, StoredValue, Type, Value, decode_storage, sql_error};
 use tokio::task::{spawn_local, yield_now};
 
 use crate::harness::{Fixture, run_test_with_options};
@@ -66,6 +67,30 @@ fn large_key_is_hashed_without_a_yield() {
         }));
         assert_eq!(writer.run("COMMIT"), "COMMIT");
         block_on(reads).unwrap();
+    });
+}
+
+/// A yield inside the lazy parser of a shared document would block the next reader, and with it the thread.
+#[test]
+fn stored_document_is_parsed_without_a_yield() {
+    run_preempted_test(|fixture| {
+        let client = fixture.connect();
+        for digit_count in [1000, 30_000] {
+            let text =
+                format!("[{}]", vec!["7".repeat(digit_count); 90_000 / digit_count].join(", "));
+            let result = client.session.run_preemptible(|| {
+                let value = decode_storage(
+                    StoredValue::Text(text.into()),
+                    Type::Jsonb,
+                    &CompileContext::new(&Default::default()),
+                )?;
+                let Value::Jsonb(document) = &value else { panic!("{value:?} is no document") };
+                let other_task = spawn_local(async {});
+                assert!(matches!(&**document, Jsonb::Array(_)));
+                Ok(other_task.is_finished())
+            });
+            assert_eq!(result, Ok(false), "numbers of {digit_count} digits");
+        }
     });
 }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use celldb_quota::STEP_BYTES;
 use celldb_sql_catalog::Catalog;
-use celldb_sql_types::{check_statement_failure, drop_in_background};
+use celldb_sql_types::{SharedBorrow, check_statement_failure, drop_in_background};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(super) use self::variant_charge::VariantCharge;
@@ -182,11 +182,14 @@ impl<Key: Copy + Eq + Hash + Send + 'static, Entry: CacheEntry> StatementCache<K
         generations.young.insert((catalog_hash, key), entry);
     }
 
-    /// Starts a new generation unless the young one has room for `added_bytes`. The caller must not
-    /// yield while it holds the lock.
-    fn lock_generations(&self, added_bytes: usize) -> MutexGuard<'_, Generations<Key, Entry>> {
+    /// Starts a new generation unless the young one has room for `added_bytes`.
+    fn lock_generations(
+        &self,
+        added_bytes: usize,
+    ) -> SharedBorrow<MutexGuard<'_, Generations<Key, Entry>>> {
         // The cache is valid between any two of its operations, so a poisoned lock is usable.
-        let mut generations = self.generations.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut generations =
+            SharedBorrow::new(self.generations.lock().unwrap_or_else(PoisonError::into_inner));
         let Generations { young, old, young_catalog_hashes, old_bytes, evicted_in_use } =
             &mut *generations;
         let mut record_eviction = |key: &(u128, Key), entry: &CachedEntry<Entry>| {

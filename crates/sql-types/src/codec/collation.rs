@@ -56,7 +56,7 @@ impl Collation {
         };
         // Parsing fails after a cancellation, and a wrong order would stay in the tree that is being changed.
         let compare_parsed = |compare: fn(&str, &str) -> Ordering| {
-            let cost = Cost::of_parsing(left.len() + right.len(), Type::Jsonb);
+            let cost = Cost::of_stored_parts(left) + Cost::of_stored_parts(right);
             run_with_cost(cost, || run_uninterrupted(|| compare(to_str(left), to_str(right))))
         };
         match self {

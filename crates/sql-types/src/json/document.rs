@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use super::Jsonb;
 use super::limits::JsonbSize;
 use super::node::JsonbNode;
-use crate::{Cost, SqlError, SqlResult, Type, drop_in_background, fail_statement};
+use crate::{Cost, SqlError, SqlResult, drop_in_background, fail_statement};
 
 /// The memory of a typical tree, for each byte of its text.
 const BYTES_PER_TEXT_BYTE: usize = 4;
@@ -44,7 +44,7 @@ impl JsonbDocument {
 
     /// `text` must be the output of a [`Jsonb`].
     pub(crate) fn from_canonical(text: &str) -> SqlResult<Self> {
-        let cost = Cost::of_parsing(text.len(), Type::Jsonb);
+        let cost = Cost::of_stored_parts(text.as_bytes());
         if cost.is_high() {
             return Self::parse(text);
         }

@@ -3,7 +3,7 @@
 use super::{Jsonb, MAX_DEPTH, create_depth_error};
 use crate::codec::text::split_while;
 use crate::value::check_value_size;
-use crate::{Numeric, SqlError, SqlResult, count_steps};
+use crate::{NoYieldGuard, Numeric, SqlError, SqlResult, count_steps};
 
 /// A member of an object with its key, or an element of an array.
 pub(super) type Child<T> = (Option<String>, T);
@@ -13,8 +13,9 @@ impl Jsonb {
         Parser::run(text, Parser::parse_value)
     }
 
-    /// For a short `text` without exponents.
+    /// For a short `text` without exponents or long numbers.
     pub(super) fn parse_without_yield(text: &str) -> SqlResult<Self> {
+        let _guard = NoYieldGuard::begin();
         Parser::run(text, |parser| {
             parser.counts_steps = false;
             parser.parse_value()

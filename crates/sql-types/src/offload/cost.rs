@@ -71,6 +71,17 @@ impl Cost {
         }
     }
 
+    /// The cost of parsing the stored `text` of a document, an array or a record, in which one number can
+    /// have thousands of digits.
+    #[inline]
+    pub(crate) fn of_stored_parts(text: &[u8]) -> Self {
+        // Each number that needs a worker covers one chunk.
+        const CHUNK_BYTES: usize = 512;
+        let is_number = |chunk: &[u8]| chunk.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'.'));
+        let has_long_number = text.chunks_exact(CHUNK_BYTES).any(is_number);
+        Self::of_parsing(text.len(), if has_long_number { Type::Numeric } else { Type::Jsonb })
+    }
+
     /// The cost of one pass over `value`. The estimate itself stops once it is high.
     #[inline]
     pub fn of_value(value: &Value) -> Self {
