@@ -22,4 +22,4 @@
 
 **Open.** A history reaches back [64 epochs](bug-fork-precedes-truncation.md). And a node that had been replaced before the snapshots has the lost commits only in its pages, which record no epoch.
 
-**Tests.** `former_member_with_a_fork_sends_no_pages_while_the_members_lack_copies` and `former_member_keeps_its_fork_until_an_operator_accepts_the_rollback`.
+**Tests.** `former_member_with_a_fork_sends_no_pages_while_the_members_lack_copies` and `former_member_keeps_its_fork_until_an_operator_accepts_the_rollback`. `known_issue_former_member_misses_its_fork_after_64_changes_of_owner` shows what remains.

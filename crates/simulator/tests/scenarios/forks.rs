@@ -177,3 +177,22 @@ fn former_member_keeps_its_fork_until_an_operator_accepts_the_rollback() -> Test
     assert_eq!(cell.get_map().rollback, None);
     Ok(())
 }
+
+#[test]
+fn known_issue_former_member_misses_its_fork_after_64_changes_of_owner() -> TestResult {
+    let (mut cell, fork_stop) = start_forked_cell()?;
+    for _ in 0..65 {
+        cell.restart_nodes(&cell.list_owners(GROUP), Crash::Kill);
+        read_write_count(&mut cell)?;
+    }
+    // The members keep the earlier epochs until they truncate their logs.
+    change_members(&mut cell, [0, 1, 3, 4, 8, 7])?;
+    write_page(&mut cell)?;
+    let lsn = cell.get_replica_status(NodeId(0), GROUP).expect("node 0 runs").commit_lsn;
+    cell.wait_until("the log is truncated", |cell| get_truncate_lsn(cell, 0) >= lsn)?;
+    cell.end_fault(&fork_stop);
+    cell.run_for(3 * SECOND)?;
+    assert_eq!(get_state(&cell, FORKED_NODE), None, "the README's known issue is fixed");
+    assert_eq!(cell.get_map().rollback, None);
+    Ok(())
+}

@@ -311,6 +311,56 @@ fn four_of_seven_members_start_without_another_zone() {
     write_page(&mut cell).unwrap();
 }
 
+/// Returns a cell whose lost nodes have returned, and whose map still has seven members, which all vote.
+fn end_loss_of_zone_and_node() -> Result<Cell, Violation> {
+    let (mut cell, loss) = lose_zone_and_node()?;
+    cell.end_fault(&loss);
+    cell.wait_until("the members that have returned vote", |cell| {
+        [0, 1].into_iter().all(|node| get_map_state(cell, node) == Some(ReplicaState::Voting))
+    })?;
+    assert_eq!(list_map_members(&cell), [0, 1, 4, 5, 6, 7, 8]);
+    Ok(cell)
+}
+
+fn get_map_state(cell: &Cell, node: u32) -> Option<ReplicaState> {
+    cell.get_replica_status(NodeId(node), GroupId::MAP).map(|replica| replica.state)
+}
+
+#[test]
+fn known_issue_reboot_waits_for_lost_zone_until_map_has_regained_its_members() -> TestResult {
+    let mut cell = end_loss_of_zone_and_node()?;
+    let loss = stop_nodes(&mut cell, &[6, 7, 8], Crash::PowerLoss);
+    cell.restart_nodes(&[NodeId(4)], Crash::PowerLoss);
+    cell.run_for(20 * SECOND)?;
+    let state = get_map_state(&cell, 4);
+    assert_eq!(state, Some(ReplicaState::Recovering), "the README's known issue is fixed");
+    cell.end_fault(&loss);
+    assert_eq!(write_page(&mut cell)?, 3);
+    Ok(())
+}
+
+/// The running nodes see the same as in that known issue, but only the lost zone has the last change.
+#[test]
+fn rebooted_member_does_not_complete_a_bare_majority_with_an_old_disk() -> TestResult {
+    let mut cell = end_loss_of_zone_and_node()?;
+    let nodes = list_nodes(&[0, 1, 2, 3, 5, 9, 10, 11]);
+    let isolation = start_fault(&mut cell, Fault::Isolate { nodes });
+    cell.run_for(SECOND / 20)?;
+    cell.start_fault(&Fault::TakeBackup { node: NodeId(4) });
+    cell.submit_map_change(MapChange::NameHistory(1));
+    cell.wait_until("the change has committed", |cell| cell.get_map().history_id.is_some())?;
+    let loss = stop_nodes(&mut cell, &[6, 7, 8], Crash::PowerLoss);
+    cell.restart_nodes(&[NodeId(4)], Crash::PowerLoss);
+    cell.restart_nodes(&[NodeId(4)], Crash::Rollback);
+    cell.end_fault(&isolation);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(get_map_state(&cell, 4), Some(ReplicaState::Recovering));
+    cell.end_fault(&loss);
+    cell.verify_map()?;
+    assert_eq!(cell.get_map().history_id, Some(1));
+    Ok(())
+}
+
 #[test]
 fn drained_substitute_returns_its_membership_to_the_founder() -> TestResult {
     let options =
