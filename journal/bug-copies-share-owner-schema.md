@@ -12,6 +12,8 @@ PostgreSQL has no such setting, so there a dump still expands the alias. The loa
 
 **Rejected.** Failing whenever another role can use the schema would refuse most dumps that have one. Without a hidden object, such a role can only leave out the schema of a name that it could already use, and `current_schema()` differs.
 
+**A bug of the fix.** The load's own transaction kept the expanded path, so a view that called another role's `SECURITY DEFINER` function was refreshed from the wrong table. An independent tester (a model) found it. The load now returns to the owner's path wherever the alias is exact.
+
 **Open.** A restore before `finish-upgrade` still expands the alias, because failing a recovery would be worse.
 
 **Test.** `shared_schema_of_owner` in `tests/migration/check_role_answers.py`.

@@ -94,8 +94,18 @@ CASES = {
         CREATE SCHEMA :"USER"; GRANT USAGE ON SCHEMA :"USER" TO {ada}; CREATE TABLE fees AS SELECT 'owner' AS location;
         GRANT SELECT ON fees, public.fees TO PUBLIC;
         CREATE FUNCTION public.get_location() RETURNS text SET search_path = "$user", public
-            LANGUAGE sql AS 'TABLE fees'""",
-        ["TABLE fees", "SELECT get_location()", "SET ROLE {ada}", "TABLE fees", "SELECT get_location()"],
+            LANGUAGE sql AS 'TABLE fees';
+        GRANT CREATE ON SCHEMA public TO {ada}; SET ROLE {ada};
+        CREATE FUNCTION read_as_ada() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'TABLE fees'; RESET ROLE;
+        CREATE MATERIALIZED VIEW public.locations AS SELECT read_as_ada()""",
+        [
+            "TABLE locations",
+            "TABLE fees",
+            "SELECT get_location()",
+            "SET ROLE {ada}",
+            "TABLE fees",
+            "SELECT get_location()",
+        ],
         has_settings=True,
         load_error="would let other roles than the owner find",
     ),

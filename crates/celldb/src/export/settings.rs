@@ -110,11 +110,9 @@ pub async fn read_settings(client: &Client, name: &str) -> anyhow::Result<Settin
     }
     after_schema.retain(|statement| !statement.is_empty());
 
-    // The dump qualifies the user's objects, so only the bodies of functions need `path`.
-    let create_alias = |is_kept| UserAlias { schema: user_schema.clone(), is_kept };
-    let path = create_alias(false).expand_in_path(&get_path(&owner_values));
-    let path = if path.trim().is_empty() { "\"\"" } else { &path };
-    let user_alias = has_schemas.then(|| create_alias(is_kept));
+    let alias = UserAlias { schema: user_schema, is_kept };
+    let load_path = user_schema::format_load_path(&alias.expand_in_path(&get_path(&owner_values)));
+    let user_alias = has_schemas.then_some(alias);
     let user_schema_setup = match &user_alias {
         Some(alias) => {
             Some(user_schema::format_setup(client, alias, &get_path(&owner_values)).await?)
@@ -125,7 +123,7 @@ pub async fn read_settings(client: &Client, name: &str) -> anyhow::Result<Settin
     let load_settings = (values.iter())
         .filter(|(name, _)| name.contains('.') || ["intervalstyle", "timezone"].contains(&&***name))
         .map(|(name, value)| format_local_assignment(name, value))
-        .chain([format_local_assignment("search_path", &format!("pg_catalog, {path}"))]);
+        .chain([format_local_assignment("search_path", &load_path)]);
     Ok(Settings {
         user_alias,
         user_schema_setup,

@@ -22,6 +22,12 @@ pub fn format_setting_test() -> String {
     format!("pg_catalog.current_setting('{FLAG_NAME}', true) = 'on'")
 }
 
+/// Returns the `search_path` of the load. The dump qualifies the user's objects, so only the bodies of
+/// functions need `owner_path`.
+pub fn format_load_path(owner_path: &str) -> String {
+    format!("pg_catalog, {}", if owner_path.trim().is_empty() { "\"\"" } else { owner_path })
+}
+
 /// Returns the block that follows `CREATE SCHEMA`. `owner_path` is the owner's `search_path`.
 pub async fn format_setup(
     client: &Client,
@@ -51,15 +57,18 @@ pub async fn format_setup(
         ),
         None => String::new(),
     };
+    // The load has begun with the expanded path, which the functions of other roles would search too.
+    let load_path = quote_literal(&format_load_path(owner_path));
+    let restore_alias = format!("PERFORM pg_catalog.set_config('search_path', {load_path}, true);");
     Ok(format_block(&format!(
         "
-    IF session_user::text = {schema} THEN RETURN; END IF;
+    IF session_user::text = {schema} THEN {restore_alias} RETURN; END IF;
     IF {READS_USER_SCHEMA} AND session_user = pg_catalog.current_database()
         AND {} THEN
         BEGIN
             {}
             PERFORM pg_catalog.set_config('{FLAG_NAME}', 'on', true);
-            RETURN;
+            {restore_alias} RETURN;
         EXCEPTION WHEN feature_not_supported THEN NULL; END;
     END IF;
     {refusal}\n",
