@@ -8,7 +8,7 @@ use celldb_config::Secret;
 use celldb_protocol::archive::Removals;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::moves::DatabaseAddress;
-use celldb_protocol::{DatabaseId, GroupId};
+use celldb_protocol::{DatabaseId, FormatVersion, GroupId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{ControlError, DuplicateNames, StagedDatabase, StagingConflict};
@@ -41,6 +41,9 @@ pub(crate) enum Request {
         name: String,
         cell: Option<String>,
         conflict: StagingConflict,
+        /// The cell's active version must be at least this.
+        #[serde(with = "Since::<8>")]
+        min_format_version: Option<FormatVersion>,
     },
     FindStaged {
         name: String,

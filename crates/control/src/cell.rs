@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
-use celldb_protocol::CellMap;
 use celldb_protocol::admin::ProcessStatus;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::routing::{CellRoutes, RouterMessage, RoutesVersion};
+use celldb_protocol::{CellMap, FormatVersion};
 use celldb_transport::{
     Channel, MapClient, MapClientError, MapSubscription, Network, SOLE_NODE_ID,
 };
@@ -86,6 +86,20 @@ impl CellHandle {
     pub fn require_accepted(&self) -> anyhow::Result<()> {
         ensure!(!self.refuses_clients(), describe_rollback(&self.config.name));
         Ok(())
+    }
+
+    /// Returns the active version. Fails unless the cell may store pages that need `min_version`.
+    pub fn require_format_version(
+        &self,
+        min_version: FormatVersion,
+    ) -> anyhow::Result<FormatVersion> {
+        let version = self.get_map().map(|map| map.format_version);
+        version.filter(|&version| version >= min_version).with_context(|| {
+            let name = &self.config.name;
+            format!(
+                "{name} has not activated format version {min_version}; run `celldb finish-upgrade`"
+            )
+        })
     }
 
     pub fn is_unresponsive(&self) -> bool {

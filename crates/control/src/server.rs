@@ -50,11 +50,11 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         Request::Refresh { cells } => {
             return databases.refresh_cells(&cells).await.map(|()| Reply::Urls(Vec::new()));
         }
-        Request::Stage { name, cell, conflict } => {
+        Request::Stage { name, cell, conflict, min_format_version } => {
             databases.refresh_duplicates(std::slice::from_ref(&name)).await.require_empty()?;
             databases.release_unused_names(std::slice::from_ref(&name)).await;
             return databases
-                .stage_database(cell.as_deref(), &name, conflict)
+                .stage_database(cell.as_deref(), &name, conflict, min_format_version)
                 .await
                 .map(Some)
                 .map(Reply::Staged);

@@ -6,8 +6,8 @@
 use anyhow::{Context, bail};
 use celldb_config::RegionConfig;
 use celldb_event_loop::run_on_event_loop;
-use celldb_protocol::DatabaseId;
 use celldb_protocol::map_service::MapChange;
+use celldb_protocol::{DatabaseId, FormatVersion};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
@@ -44,14 +44,7 @@ pub async fn create_database_atomically(
     load: impl AsyncFnOnce(&StagedDatabase) -> anyhow::Result<()>,
 ) -> anyhow::Result<String> {
     let staged = StagedDatabase::create(config, cell_name, name, conflict).await?;
-    if let Err(error) = load(&staged).await {
-        staged.discard(config).await.with_context(|| {
-            format!("{error:#}; cannot delete the unfinished database {name:?}")
-        })?;
-        return Err(error);
-    }
-    staged.publish(config).await?;
-    Ok(staged.url)
+    staged.load_and_publish(config, load).await
 }
 
 pub(crate) const MARKER_PREFIX: &str = "celldb-protects-";
@@ -70,8 +63,20 @@ impl StagedDatabase {
         name: &str,
         conflict: StagingConflict,
     ) -> anyhow::Result<Self> {
-        let request =
-            Request::Stage { name: name.to_owned(), cell: cell_name.map(str::to_owned), conflict };
+        Self::create_for_pages(config, cell_name, name, conflict, None).await
+    }
+
+    /// Like [`Self::create`], in a cell whose active version is at least `min_format_version`. Stored
+    /// pages need that, because they do not pass the checks of SQL statements.
+    pub async fn create_for_pages(
+        config: &RegionConfig,
+        cell_name: Option<&str>,
+        name: &str,
+        conflict: StagingConflict,
+        min_format_version: Option<FormatVersion>,
+    ) -> anyhow::Result<Self> {
+        let (name, cell) = (name.to_owned(), cell_name.map(str::to_owned));
+        let request = Request::Stage { name, cell, conflict, min_format_version };
         match send_request(config, request).await? {
             Reply::Staged(Some(staged)) => Ok(staged),
             _ => bail!("control sent an unexpected reply"),
@@ -92,6 +97,23 @@ impl StagedDatabase {
         let DatabaseLocation { cell, id, .. } = &self.location;
         let name = format_marker_name(cell, *id);
         Self::create(config, Some(cell), &name, StagingConflict::Replace).await.map(drop)
+    }
+
+    /// Returns the URL. A failure of `load` discards the database.
+    pub async fn load_and_publish(
+        self,
+        config: &RegionConfig,
+        load: impl AsyncFnOnce(&Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<String> {
+        if let Err(error) = load(&self).await {
+            let name = &self.location.name;
+            self.discard(config).await.with_context(|| {
+                format!("{error:#}; cannot delete the unfinished database {name:?}")
+            })?;
+            return Err(error);
+        }
+        self.publish(config).await?;
+        Ok(self.url)
     }
 
     pub async fn publish(&self, config: &RegionConfig) -> anyhow::Result<()> {

@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use celldb_protocol::Lsn;
 use celldb_protocol::clock::MAX_CLOCK_ERROR;
+use celldb_protocol::{FormatVersion, Lsn};
 use jiff::Timestamp;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -25,6 +25,7 @@ const SEGMENT_HEDGE_DELAY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 struct RoundContext {
     is_lineage_verified: bool,
+    recorded_format_version: Option<FormatVersion>,
 }
 
 impl GroupWriter {
@@ -68,6 +69,10 @@ impl GroupWriter {
             _ => return Ok(false),
         };
         context.is_lineage_verified = true;
+        if context.recorded_format_version < Some(view.map.format_version) {
+            self.history.record_format_version(self.group, view.map.format_version).await?;
+            context.recorded_format_version = Some(view.map.format_version);
+        }
         if self.state.borrow().time == Timestamp::default() {
             self.state.borrow_mut().record_start_time(view.time);
         }

@@ -8,6 +8,7 @@
 //! heads/clock-NODE                     temporary; its time is that of the store's clock
 //! heads/retry-NODE-GROUP               temporary; tests the store after a failure
 //! heads/identity                       the random number of the store
+//! heads/formats/GROUP/VERSION          empty; the pages of the group may have that format version
 //! heads/GROUP/SEQUENCE                 GroupState; the highest SEQUENCE is current
 //! segments/GROUP/SEQUENCE-NONCE        the small batches of one round, of all databases
 //! changes/DATABASE/LAST-PREVIOUS       consecutive batches of one database
@@ -27,6 +28,7 @@ pub(crate) mod head;
 pub(crate) mod legacy;
 pub(crate) mod state;
 pub(crate) mod tombstone;
+mod version;
 
 use celldb_protocol::{DatabaseId, GroupId};
 use jiff::Timestamp;

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use celldb_engine::{HEADER_PAGE_COUNT, remove_receipts};
 use celldb_protocol::commit::Commit;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, get_page_lsn, verify_page};
-use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page, PageNumber};
+use celldb_protocol::{DatabaseId, FormatVersion, Lsn, PAGE_SIZE, Page, PageNumber};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -16,6 +16,8 @@ pub struct DatabaseImage {
     /// The pages after the engine's header, which form an SQLite file.
     sqlite_file: NamedTempFile,
     pub(crate) page_count: u32,
+    /// The active version that a cell needs to hold these pages, if the archive has recorded one.
+    pub min_format_version: Option<FormatVersion>,
 }
 
 impl DatabaseImage {
@@ -24,6 +26,7 @@ impl DatabaseImage {
             header_file: NamedTempFile::new()?,
             sqlite_file: NamedTempFile::new()?,
             page_count,
+            min_format_version: Some(FormatVersion::NEWEST),
         })
     }
 

@@ -87,7 +87,9 @@ pub async fn rebuild_database(
     let state = replay_destinations(config, request, state, &mut report_progress).await?;
     require_requested_database(&source, request, &state)?;
     let lag = check_lag(request, lag, &state)?;
-    let (image, point) = state.replay.finish(state.database.id)?;
+    let (mut image, point) = state.replay.finish(state.database.id)?;
+    let group = &state.database.group;
+    image.min_format_version = group.history.find_format_version(group.id).await?;
     Ok((image, point, lag))
 }
 

@@ -2,9 +2,9 @@
 
 use celldb_archive::{RestoreRequest, RestoreTarget, import_image, rebuild_database};
 use celldb_config::RegionConfig;
-use celldb_control::{StagedDatabase, StagingConflict};
+use celldb_control::StagingConflict;
 
-use super::convert_location;
+use super::{convert_location, stage_copy};
 use crate::api::API_DATABASE;
 use crate::sql_client::connect_to_database;
 
@@ -45,8 +45,7 @@ async fn read_last_signatures(
             return Ok(Vec::new());
         }
     };
-    let staged =
-        StagedDatabase::create(config, None, STAGED_NAME, StagingConflict::Replace).await?;
+    let staged = stage_copy(config, None, STAGED_NAME, StagingConflict::Replace, &image).await?;
     let signatures = async {
         import_image(config, &convert_location(&staged.location), &image, |_, _| {}).await?;
         let client = connect_to_database(config, &staged.url).await?;

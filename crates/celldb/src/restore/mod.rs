@@ -9,13 +9,11 @@ use std::io::{Write, stdout};
 
 use anyhow::{Context, ensure};
 use celldb_archive::{
-    ArchiveLag, LiveDatabase, RestorePoint, RestoreRequest, RestoreTarget, Timestamp, import_image,
-    rebuild_database,
+    ArchiveLag, DatabaseImage, LiveDatabase, RestorePoint, RestoreRequest, RestoreTarget,
+    Timestamp, import_image, rebuild_database,
 };
 use celldb_config::RegionConfig;
-use celldb_control::{
-    DatabaseLocation, StagingConflict, create_database_atomically, list_databases,
-};
+use celldb_control::{DatabaseLocation, StagedDatabase, StagingConflict, list_databases};
 use celldb_protocol::Lsn;
 use celldb_protocol::map_service::MapChangeError;
 
@@ -111,21 +109,33 @@ pub async fn restore_database(
     let (image, point, lag) =
         rebuild_database(config, &request, progress).await.map_err(SourceError)?;
 
-    let creation =
-        create_database_atomically(config, cell.as_deref(), &name, conflict, async |staged| {
-            let progress =
-                |count, total| report_progress(format_args!("{count} of {total} pages loaded"));
-            import_image(config, &convert_location(&staged.location), &image, progress).await?;
-            let replacement = replace_user_alias(config, &staged.url, &source, &name);
-            replacement.await.context("cannot adapt the search paths to the new name")?;
-            let renaming = rename_selected_roles(config, &staged.url, &source, &name);
-            renaming.await.context("cannot adapt the settings that name roles to the new name")?;
-            if name == API_DATABASE {
-                delete_revoked_tokens(config, request, &staged.url).await?;
-            }
-            prepare(&staged.url).await
-        });
+    let staged = stage_copy(config, cell.as_deref(), &name, conflict, &image).await?;
+    let creation = staged.load_and_publish(config, async |staged| {
+        let progress =
+            |count, total| report_progress(format_args!("{count} of {total} pages loaded"));
+        import_image(config, &convert_location(&staged.location), &image, progress).await?;
+        let replacement = replace_user_alias(config, &staged.url, &source, &name);
+        replacement.await.context("cannot adapt the search paths to the new name")?;
+        let renaming = rename_selected_roles(config, &staged.url, &source, &name);
+        renaming.await.context("cannot adapt the settings that name roles to the new name")?;
+        if name == API_DATABASE {
+            delete_revoked_tokens(config, request, &staged.url).await?;
+        }
+        prepare(&staged.url).await
+    });
     Ok(RestoredDatabase { url: creation.await?, point, lag })
+}
+
+/// Creates the empty database `name` in a cell that can hold the pages of `image`.
+async fn stage_copy(
+    config: &RegionConfig,
+    cell_name: Option<&str>,
+    name: &str,
+    conflict: StagingConflict,
+    image: &DatabaseImage,
+) -> anyhow::Result<StagedDatabase> {
+    StagedDatabase::create_for_pages(config, cell_name, name, conflict, image.min_format_version)
+        .await
 }
 
 pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {

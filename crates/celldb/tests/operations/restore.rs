@@ -454,6 +454,8 @@ async fn expires_old_objects_and_keeps_newest_state() {
     let time_option = format!("--time {}", Timestamp::now());
     let mut old_files = list_files(&get_archive_path(&region));
     old_files.retain(|path| !path.ends_with("identity") && !path.ends_with("sites"));
+    let format_files = list_objects(&region, "heads/formats");
+    old_files.retain(|path| !format_files.contains(path));
     // The log of the updates is far larger than the database, so a new base becomes due.
     add_entries(&client, 299).await;
     for letter in 'a'..='z' {

@@ -19,7 +19,7 @@ use celldb_placement::capacity::find_database_limit;
 use celldb_placement::validate_database_name;
 use celldb_protocol::map::{DatabaseEntry, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
-use celldb_protocol::{CellMap, DatabaseId};
+use celldb_protocol::{CellMap, DatabaseId, FormatVersion};
 use futures_util::future::join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -112,25 +112,29 @@ impl Databases {
         names: &[String],
     ) -> anyhow::Result<Vec<String>> {
         let verifiers = self.generate_verifiers(names.len()).await?;
-        self.commit_creations(cell_name, names, &verifiers, Visibility::Published).await?;
+        let min_version = FormatVersion::OLDEST;
+        self.commit_creations(cell_name, min_version, names, &verifiers, Visibility::Published)
+            .await?;
         self.build_urls(names)
     }
 
     async fn commit_creations(
         &self,
         cell_name: Option<&str>,
+        min_version: FormatVersion,
         names: &[String],
         verifiers: &[ScramVerifier],
         visibility: Visibility,
     ) -> anyhow::Result<()> {
         self.refresh_stopped_cells().await;
+        self.refresh_older_cells(min_version).await;
         let has_choice = cell_name.is_none() && self.cells.len() > 1;
         let mut probed_indexes = BTreeSet::new();
         let cell_indexes = loop {
             self.claim_term().await?;
             // In the last round, nothing yields until the names are pending and the terms have been read.
             self.check_new_names(names)?;
-            let cell_indexes = self.choose_cells(cell_name, names.len())?;
+            let cell_indexes = self.choose_cells(cell_name, min_version, names.len())?;
             // A creation that was sent to a failed cell cannot be repeated in another.
             let new_indexes = &BTreeSet::from_iter(cell_indexes.iter().copied()) - &probed_indexes;
             if !has_choice || new_indexes.is_empty() {
@@ -204,10 +208,12 @@ impl Databases {
         Ok(())
     }
 
-    /// Returns the index of a cell for each of `database_count` new databases.
+    /// Returns the index of a cell for each of `database_count` new databases, whose pages need the
+    /// format version `min_version`. Every creation and every move passes these checks.
     fn choose_cells(
         &self,
         cell_name: Option<&str>,
+        min_version: FormatVersion,
         database_count: usize,
     ) -> anyhow::Result<Vec<usize>> {
         cell_name.map(|name| self.config.get_cell(name)).transpose()?;
@@ -231,9 +237,17 @@ impl Databases {
                 |index: usize| limits[index].database_count.saturating_sub(counts[index]);
             let index = (0..counts.len()).filter(is_eligible).min_by_key(|&index| {
                 let (cell, room) = (&self.cells[index], get_room(index));
-                (cell.refuses_clients(), room == 0, cell.is_unresponsive(), Reverse(room))
+                let is_too_old = cell.require_format_version(min_version).is_err();
+                (
+                    is_too_old,
+                    cell.refuses_clients(),
+                    room == 0,
+                    cell.is_unresponsive(),
+                    Reverse(room),
+                )
             });
             let index = index.context("the region has no cell")?;
+            self.cells[index].require_format_version(min_version)?;
             self.cells[index].require_accepted()?;
             let name = &self.cells[index].config.name;
             ensure!(get_room(index) > 0, "the pool is full: {name} has {}", limits[index]);

@@ -50,14 +50,11 @@ impl Databases {
             if get_map()?.moves.find_active_move(database).is_none() {
                 let version = get_map()?.format_version;
                 let target = self.cells.iter().find(|other| other.config.name == destination);
-                let target_version = target.and_then(|cell| Some(cell.get_map()?.format_version));
-                let Some(target_version) = target_version.filter(|&other| other >= version) else {
-                    bail!(
-                        "{destination} has not activated format version {version}; run `celldb finish-upgrade`"
-                    );
-                };
+                let target = target.context("control lacks the destination cell")?;
+                self.refresh_older_cells(version).await;
+                let target_version = target.require_format_version(version)?;
                 require_access(cell, destination_cell, target_version).await?;
-                self.choose_cells(Some(destination), 1)?;
+                self.choose_cells(Some(destination), version, 1)?;
             }
             let change = MoveChange::Begin { database, destination: destination.to_owned() };
             cell.change_map(vec![MapChange::Move(change)]).await?;

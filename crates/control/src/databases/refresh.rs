@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use celldb_protocol::CellMap;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::quarantine::CrashCause;
+use celldb_protocol::{CellMap, FormatVersion};
 use futures_util::future::join_all;
 use metrics::gauge;
 use tokio::time::sleep;
@@ -42,6 +42,13 @@ impl Databases {
     pub(super) async fn refresh_stopped_cells(&self) {
         let cells = self.cells.iter().filter(|cell| cell.refuses_clients());
         join_all(cells.map(|cell| cell.refresh_map(LOOKUP_TIMEOUT))).await;
+    }
+
+    /// `celldb finish-upgrade` bypasses control too, so a cell may have reached `min_version`.
+    pub(super) async fn refresh_older_cells(&self, min_version: FormatVersion) {
+        let cells = (self.cells.iter())
+            .filter(|cell| cell.get_map().is_some_and(|map| map.format_version < min_version));
+        join_all(cells.map(|cell| cell.confirm_response())).await;
     }
 
     pub(super) async fn refresh_all_maps(&self) -> anyhow::Result<()> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::slice;
 
 use anyhow::Context;
+use celldb_protocol::FormatVersion;
 use celldb_protocol::map::DatabaseEntry;
 use celldb_protocol::map_service::MapChange;
 
@@ -18,6 +19,7 @@ impl Databases {
         cell_name: Option<&str>,
         name: &String,
         conflict: StagingConflict,
+        min_format_version: Option<FormatVersion>,
     ) -> anyhow::Result<StagedDatabase> {
         let names = slice::from_ref(name);
         if let Ok([earlier]) = self.locate_any_databases(names).as_deref()
@@ -28,7 +30,9 @@ impl Databases {
             self.discard_database(&self.describe_location(earlier)).await?;
         }
         let verifiers = self.generate_verifiers(1).await?;
-        self.commit_creations(cell_name, names, &verifiers, Visibility::Staged).await?;
+        let min_version = min_format_version.unwrap_or(FormatVersion::OLDEST);
+        self.commit_creations(cell_name, min_version, names, &verifiers, Visibility::Staged)
+            .await?;
         let location = self.locate_any_databases(names)?.pop();
         let location = location
             .filter(|location| {

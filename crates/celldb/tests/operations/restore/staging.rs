@@ -3,10 +3,16 @@
 use std::time::Duration;
 
 use anyhow::bail;
+use celldb_config::ArchiveLocation;
 use celldb_control::{StagingConflict, create_database_atomically};
+use celldb_protocol::FormatVersion;
 use celldb_protocol::map::Role;
+use futures_util::future::try_join_all;
 
-use super::{add_entries, count_entries, create_source, enable_archive, wait_until_archived};
+use super::{
+    add_entries, count_entries, create_source, enable_archive, wait_until_archived,
+    wait_until_current,
+};
 use crate::harness::{TestRegion, build_command, connect, read_value, wait_until, write_value};
 
 #[tokio::test]
@@ -77,4 +83,44 @@ async fn publishes_only_last_of_overlapping_loads_and_discards_failed_one() {
         });
     assert_eq!(result.await.unwrap_err().to_string(), "failed");
     region.create_database("other").await;
+}
+
+#[tokio::test]
+async fn copies_pages_only_to_cells_that_have_activated_their_format_version() {
+    let (old_version, new_version) = (FormatVersion(7), FormatVersion::NEWEST);
+    let region = TestRegion::start_with_options(
+        2,
+        |options| options.format_version = Some(old_version),
+        |config, directory| {
+            for cell in &mut config.cells {
+                cell.archive = Some(ArchiveLocation::Directory(directory.join(&cell.name)));
+                cell.settings.archive_interval_ms = 100;
+            }
+        },
+    )
+    .await;
+    let config = region.get_config();
+    write_value(&region.create_database("--cell cell1 shop").await, 1).await;
+    region.create_database("--cell cell1 second third").await;
+    let processes = config.list_processes();
+    try_join_all(processes.map(|process| region.region.restart_node(process.name, new_version)))
+        .await
+        .unwrap();
+    region.wait_until_healthy().await;
+    region.run("db restore shop early").await.unwrap();
+
+    region.run("finish-upgrade --cell cell1").await.unwrap();
+    wait_until_current(&region).await;
+    let expected = format!("cell2 has not activated format version {new_version};");
+    for command in ["db restore shop copy", "db create --template shop copy", "db move shop"] {
+        let error = region.run(&format!("{command} --cell cell2")).await.expect_err(command);
+        assert!(error.contains(&expected), "{command}: {error}");
+    }
+    // cell2 has more room.
+    let url = region.run("db restore shop copy").await.unwrap();
+    assert_eq!(read_value(url.trim_end()).await, Ok(1));
+    assert_eq!(region.run("db list --cell cell2").await.unwrap(), "early\n");
+
+    region.run("finish-upgrade --cell cell2").await.unwrap();
+    region.run("db restore shop late --cell cell2").await.unwrap();
 }
