@@ -55,6 +55,20 @@ impl RegionMaps<'_> {
         chains.map(|forward| &forward.target.cell).chain(sources).cloned().collect()
     }
 
+    /// Returns the cells at both ends of the forwards and unfinished copies of the selected names.
+    pub fn list_involved_cells(&self, is_selected: impl Fn(&String) -> bool) -> BTreeSet<&str> {
+        let mut cells = BTreeSet::new();
+        for (&cell, map) in &self.0 {
+            let (forwards, copies) = (map.moves.forwards.values(), map.moves.incoming.values());
+            let targets = forwards.map(|forward| (&forward.entry.name, &forward.target.cell));
+            let sources = copies.map(|copy| (&copy.entry.name, &copy.source_cell));
+            for (_, other_cell) in targets.chain(sources).filter(|(name, _)| is_selected(name)) {
+                cells.extend([cell, other_cell.as_str()]);
+            }
+        }
+        cells
+    }
+
     /// Returns the changes that bring the forwards of `map` up to date, and remove the copies that
     /// aborted moves have left in it. All maps of `self` must have been refreshed after `map` was read.
     pub fn list_cleanup_changes(&self, map: &CellMap) -> Vec<MoveChange> {

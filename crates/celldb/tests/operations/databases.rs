@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use celldb_config::PortReservation;
 use celldb_control::{Operation, apply_operation, get_status};
@@ -198,4 +198,22 @@ async fn failed_cell_gets_no_new_database_and_leaves_permits_for_other_cells() {
     }
     region.create_database("third").await;
     assert_eq!(region.run("db list --cell cell1").await.unwrap(), "first\nsecond\nthird\n");
+}
+
+/// Control's timeout for the update of a forward is 3 s. A request that waits for it is never faster.
+#[tokio::test]
+async fn outdated_forward_of_failed_cell_does_not_delay_unrelated_deletions() {
+    let region = TestRegion::start(2).await;
+    region.create_database("--cell cell1 shop").await;
+    region.run("db move --cell cell2 shop").await.unwrap();
+    let log_nodes = region.get_config().cells[0].list_nodes(Role::Log);
+    log_nodes.for_each(|node| region.region.kill_node(&node.name).unwrap());
+    region.run("db rotate-password shop").await.unwrap();
+    wait_until("a deletion does not wait for cell1", async || {
+        region.create_database("--cell cell2 unrelated").await;
+        let start_time = Instant::now();
+        region.run("db delete unrelated").await.unwrap();
+        start_time.elapsed() < Duration::from_secs(3)
+    })
+    .await;
 }

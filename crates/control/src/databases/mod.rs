@@ -165,7 +165,7 @@ impl Databases {
             .into_iter()
             .map(|location| (location.cell_index, location.id));
         self.change_maps(ids, |ids| vec![MapChange::DeleteDatabases(ids)]).await?;
-        self.clean_up_moves().await;
+        self.clean_up_moves(|name| names.contains(name)).await;
         Ok(())
     }
 

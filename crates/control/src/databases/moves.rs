@@ -109,28 +109,35 @@ impl Databases {
         let cells =
             self.cells.iter().enumerate().filter(|(_, cell)| names.contains(&cell.config.name));
         self.change_maps(cells.map(|(index, _)| (index, MapChange::ReadVersion)), identity).await?;
-        self.clean_up_moves().await;
+        self.clean_up_moves(|_| false).await;
         Ok(())
     }
 
     pub async fn run_move_cleanup(self: Rc<Self>) {
         loop {
             sleep(CLEANUP_INTERVAL).await;
-            self.clean_up_moves().await;
+            self.clean_up_moves(|_| true).await;
         }
     }
 
+    /// Skips the unresponsive cells, except those that the moves of a selected database name involve.
+    ///
     /// The removal of a forward makes those that lead to it dangle, so it is followed by another round.
-    pub(super) async fn clean_up_moves(&self) {
+    pub(super) async fn clean_up_moves(&self, is_selected: impl Fn(&String) -> bool) {
         loop {
             let maps = self.get_region_maps();
+            let involved_cells = maps.list_involved_cells(&is_selected);
+            let usable_cells = Vec::from_iter(self.cells.iter().filter(|cell| {
+                !cell.is_unresponsive() || involved_cells.contains(cell.config.name.as_str())
+            }));
             let mut cells = maps.list_cells_to_refresh();
+            cells.retain(|name| usable_cells.iter().any(|cell| cell.config.name == *name));
             let silent_cells = self.refresh_maps(&cells, CLEANUP_TIMEOUT).await;
             cells.retain(|cell| !silent_cells.contains(cell));
             let mut current_maps = self.get_region_maps();
             // The map of a cell that was rolled back proves nothing until an operator accepts it.
             current_maps.0.retain(|cell, map| cells.contains(*cell) && map.rollback.is_none());
-            let commits = self.cells.iter().map(async |cell| {
+            let commits = usable_cells.iter().map(async |cell| {
                 let map = maps.0.get(cell.config.name.as_str())?;
                 let mut changes = current_maps.list_cleanup_changes(map);
                 self.keep_usable_targets(cell, map, &mut changes).await;

@@ -205,17 +205,20 @@ impl Databases {
 
     /// Also updates the forwards, with which other cells authenticate the clients of old URLs.
     async fn change_credentials(&self, changes: Vec<(usize, MapChange)>) -> anyhow::Result<()> {
-        // A refusal that the known maps predict must precede the first change.
+        let mut names = BTreeSet::new();
         for (cell_index, change) in &changes {
             if let (Some(map), MapChange::SetCredentials { database, .. }) =
                 (self.cells[*cell_index].get_map(), change)
-                && map.moves.find_active_move(*database).is_some()
             {
-                apply_change(&map, change)?;
+                names.extend(map.databases.get(database).map(|entry| entry.name.clone()));
+                // A refusal that the known maps predict must precede the first change.
+                if map.moves.find_active_move(*database).is_some() {
+                    apply_change(&map, change)?;
+                }
             }
         }
         let result = self.change_maps(changes.into_iter(), identity).await;
-        self.clean_up_moves().await;
+        self.clean_up_moves(|name| names.contains(name)).await;
         result
     }
 

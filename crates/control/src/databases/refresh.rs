@@ -111,7 +111,7 @@ impl Databases {
             id.with_context(|| format!("{cell_name} has no database {name:?}"))
         });
         cell.change_map(vec![MapChange::DeleteDatabases(ids.collect::<Result<_, _>>()?)]).await?;
-        self.clean_up_moves().await;
+        self.clean_up_moves(|name| names.contains(name)).await;
         Ok(())
     }
 
@@ -163,7 +163,7 @@ impl Databases {
         if copies.any(|copy| names.contains(&copy.entry.name))
             || !self.list_dangling_targets(|name| names.contains(name)).is_empty()
         {
-            self.clean_up_moves().await;
+            self.clean_up_moves(|name| names.contains(name)).await;
         }
     }
 
