@@ -12,7 +12,7 @@ use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{LogNodeStatus, MapChange, MapMessage};
 use celldb_protocol::{CellIncarnation, NodeId};
-use celldb_transport::{Channel, Message, Network};
+use celldb_transport::{Channel, MapSubscription, Message, Network};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,7 +47,7 @@ pub async fn accept_state(
     ignored_cells: &[String],
 ) -> anyhow::Result<Acceptance> {
     let (nodes, mut acceptance) = (LogNodes { config, cell }, Acceptance::default());
-    let status = wait_for_cold_start(config, cell).await?;
+    let (status, is_starting) = wait_for_cold_start(config, cell).await?;
     check_other_cells(&status, cell, ignored_cells)?;
     let is_stopped =
         status.cells.iter().any(|other| other.name == cell.name && other.needs_acceptance());
@@ -86,6 +86,12 @@ pub async fn accept_state(
         "{} has found no rollback, and waits for no decision",
         cell.name
     );
+    // A rollback that the cell finds after this acceptance would stop it again.
+    ensure!(
+        change.is_some() || map.rollback.is_some() || !is_starting,
+        "{} has not finished its start; start its compute nodes, and run the command again",
+        cell.name
+    );
     if status.cells.iter().any(|other| other.map_version.is_none()) {
         let known_names = map.duplicate_databases.iter().map(|id| map.databases[id].name.clone());
         acceptance.duplicate_names.extend(known_names);
@@ -96,19 +102,23 @@ pub async fn accept_state(
     Ok(acceptance)
 }
 
-/// Returns a status in which `cell` has its map or asks for a decision, or else the last one.
+/// Returns a status in which `cell` has compared its map with the archive, as gateways require, or asks
+/// for a decision. Otherwise it returns the last status, and true because `cell` is still starting.
 async fn wait_for_cold_start(
     config: &RegionConfig,
     cell: &CellConfig,
-) -> anyhow::Result<RegionStatus> {
+) -> anyhow::Result<(RegionStatus, bool)> {
     let deadline = Instant::now() + COLD_START_TIMEOUT;
+    let verified_maps = MapSubscription::start_verified(&Network::connect(config, &cell.name)?)?;
     loop {
+        let verified_version = verified_maps.get_map().map(|map| map.version);
         let status = get_status(config).await?;
         let is_starting = status.cells.iter().any(|other| {
-            other.name == cell.name && other.map_version.is_none() && !other.needs_acceptance()
+            let is_verified = verified_version.is_some() && other.map_version >= verified_version;
+            other.name == cell.name && !is_verified && !other.needs_acceptance()
         });
         if !is_starting || Instant::now() >= deadline {
-            return Ok(status);
+            return Ok((status, is_starting));
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -411,3 +411,28 @@ async fn late_replica_discards_its_fork_and_lost_database_ids_are_not_reused() {
     region.create_database("new").await;
     assert!(region.read_map("cell1").await.last_database_id > lost_id);
 }
+
+/// The duplicate name gives the command something to accept before the archive shows the rollback.
+#[tokio::test]
+async fn acceptance_does_not_succeed_before_the_comparison_with_the_archive() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        for cell in &mut config.cells {
+            cell.settings.archive_interval_ms = 500;
+            cell.archive = Some(ArchiveLocation::Directory(directory.join(&cell.name)));
+        }
+    })
+    .await;
+    let url = region.create_database("other --cell cell1").await;
+    write_value(&url, 7).await;
+    roll_back_source_of_move(&region).await;
+    let compute_nodes = select_nodes(&region, |node| node.role == Role::Compute);
+    kill_nodes(&region, &compute_nodes);
+    let result = region.run(ACCEPT_COMMAND).await;
+    start_nodes(&region, &compute_nodes);
+    if result.is_err() {
+        wait_for_failed_status(&region, ACCEPT_COMMAND).await;
+        wait_for_refusal(&url).await;
+        region.run(ACCEPT_COMMAND).await.unwrap();
+    }
+    wait_for_value(&url, 7).await;
+}
