@@ -18,6 +18,8 @@ const MAX_TEXT_BYTES: usize = 1 << 10;
 const MAX_SEARCHED_BYTES: usize = 64 << 10;
 /// What each object that the search reaches counts toward that.
 const BYTES_PER_OBJECT: usize = 16;
+/// A `DO` block is one string literal deep, and the text of its `EXECUTE` two.
+const MAX_LITERAL_DEPTH: usize = 2;
 const WRITE_KEYWORDS: [&str; 6] = ["copy", "delete", "insert", "merge", "truncate", "update"];
 const UNLOCK_FUNCTIONS: [&str; 3] =
     ["pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"];
@@ -84,9 +86,12 @@ impl<'a> UnlockSearch<'a> {
             };
             self.charge_bytes(text.len())?;
             let lowercase_text = text.to_ascii_lowercase();
-            let words = BTreeSet::from_iter([text, &lowercase_text].into_iter().flat_map(|text| {
-                text.split(|character: char| !character.is_alphanumeric() && character != '_')
-            }));
+            let identifiers = list_identifiers(text, MAX_LITERAL_DEPTH);
+            let mut words =
+                BTreeSet::from_iter([text, &lowercase_text].into_iter().flat_map(|text| {
+                    text.split(|character: char| !character.is_alphanumeric() && character != '_')
+                }));
+            words.extend(identifiers.iter().map(String::as_str));
             if UNLOCK_FUNCTIONS.iter().any(|name| words.contains(name)) {
                 return Some(());
             }
@@ -153,6 +158,24 @@ impl<'a> UnlockSearch<'a> {
         self.remaining_bytes = self.remaining_bytes.checked_sub(byte_count)?;
         Some(())
     }
+}
+
+/// Returns the identifiers before the first invalid token of `text`, and those in its string literals
+/// up to `literal_depth`. Unlike words, they can have any character.
+fn list_identifiers(text: &str, literal_depth: usize) -> Vec<String> {
+    let mut identifiers = Vec::new();
+    for token in Lexer::new(text).map_while(Result::ok) {
+        match token.kind {
+            TokenKind::Word(name) | TokenKind::QuotedIdentifier(name) => {
+                identifiers.push(name.to_string());
+            }
+            TokenKind::String(literal) if literal_depth > 0 => {
+                identifiers.extend(list_identifiers(&literal, literal_depth - 1));
+            }
+            _ => {}
+        }
+    }
+    identifiers
 }
 
 /// Returns whether `text` is a query that calls an unlock function, and reads no table.

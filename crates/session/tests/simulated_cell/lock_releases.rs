@@ -14,6 +14,8 @@ const CREATE_FUNCTIONS: &str = "
     CREATE VIEW unlocked AS SELECT pg_advisory_unlock(1) AS is_unlocked;
     CREATE VIEW old_name AS SELECT unlock_job(1) AS is_unlocked;
     CREATE VIEW \"Renamed\" AS TABLE old_name;
+    CREATE VIEW \"Lock Release\" AS TABLE unlocked;
+    CREATE VIEW lock$release AS TABLE unlocked;
     ALTER VIEW old_name RENAME TO new_name;
     CREATE TABLE queues (id int PRIMARY KEY);
     CREATE TABLE jobs (id int, queue_id int REFERENCES queues ON DELETE CASCADE);
@@ -57,6 +59,8 @@ fn overload_refuses_no_release() {
         vec![query("SELECT finish_job(1)")],
         vec![query("TABLE unlocked")],
         vec![query("TABLE \"Renamed\"")],
+        vec![query("TABLE \"Lock Release\"")],
+        vec![query("DO $$ BEGIN PERFORM is_unlocked FROM lock$release; END $$")],
         vec![query("DELETE FROM jobs")],
         vec![query("DELETE FROM queues")],
         vec![query("DO $$ BEGIN PERFORM pg_advisory_unlock(1); END $$")],
