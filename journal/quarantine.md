@@ -28,7 +28,7 @@ The event loop stores the running database and a counter in two atomics at each 
 - A third loss had nothing to do with load. When the first node failed within a second of all three nodes' start, the other two were still waiting for predecessors that might be starting. That wait ended for both at once, they took over 34 ms apart, and both ran the request. Their delays now count from the end of that second.
 - A leak that takes more than 3 s is a stall as well. The later report of memory exhaustion replaces that cause, and never the other way round.
 - One report is not enough, because any bug strikes while some database runs. Three are too many, because the smallest cell has three compute nodes.
-- A stall must have used CPU. A thread that is stopped, swapped out or waiting for a disk is also inside some request.
+- A stall must have used CPU. A thread that is stopped, swapped out or waiting for a disk is also inside some request. [A deadlock](bug-deadlocked-node-names-no-database.md) is the exception.
 - The kernel's out-of-memory kill looks like any other kill, so the report comes before it. Growth of the resident size counts for the database that runs at the sample, without the page cache. Scaling all counts down in proportion when memory shrinks would make each count converge on the database's share of the CPU, and so point at the busiest tenant; a decrease therefore counts in full for everybody.
 - The first version reported at 90% of the memory and did nothing else. A large but legal load on a host that something else had filled could then be quarantined without any node failing. The node now cancels the database's statements first, and reports only growth that continues.
 - Counting in the allocator would be exact for allocations, but a page is often freed while another database runs, and every allocation would pay.

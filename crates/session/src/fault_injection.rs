@@ -4,7 +4,7 @@
 
 use std::hint::{black_box, spin_loop};
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use celldb_protocol::DatabaseId;
@@ -34,6 +34,10 @@ pub(crate) fn inject_fault(database: DatabaseId) {
         "spin" => loop {
             spin_loop();
         },
+        "deadlock" => {
+            let lock = Mutex::new(());
+            let _guards = [lock.lock(), lock.lock()];
+        }
         "overflow-stack" => overflow_stack(),
         // The test kills the process afterwards, as the kernel would.
         "leak" => {

@@ -72,6 +72,13 @@ async fn check_quarantine(fault: &str, expected_cause: &str) {
         nodes.len() == 2
     });
     tokio::join!(wait_until("the database is refused", is_refused), kill_exhausted_nodes);
+    if fault == "deadlock" {
+        wait_until("the deadlocked nodes have exited", async || {
+            test.region.reap_exited_nodes();
+            list_reporting_nodes(&test, expected_cause).iter().all(|node| node.pid.is_none())
+        })
+        .await;
+    }
 
     read_neighbour().await;
     assert_eq!(list_reporting_nodes(&test, ANY_CAUSE).len(), 2);
@@ -102,6 +109,11 @@ async fn quarantines_database_that_overflows_its_stack() {
 #[tokio::test]
 async fn quarantines_database_that_stalls_the_event_loop() {
     check_quarantine("spin", "a stalled event loop").await;
+}
+
+#[tokio::test]
+async fn quarantines_database_that_deadlocks_the_event_loop() {
+    check_quarantine("deadlock", "a stalled event loop").await;
 }
 
 #[tokio::test]

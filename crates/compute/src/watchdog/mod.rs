@@ -3,11 +3,13 @@
 //! Only the failing process knows the cause, so a kill, a pause or a lost zone reports nothing.
 //! See `journal/quarantine.md`.
 
+mod deadlock;
 mod memory;
 mod signals;
 mod stall;
 mod starvation;
 mod thread_clock;
+mod thread_state;
 
 use std::io;
 use std::rc::Rc;
@@ -26,6 +28,7 @@ use celldb_transport::{MapClient, Network};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, sleep};
 
+use self::deadlock::DeadlockMonitor;
 pub(crate) use self::memory::get_working_capacity;
 use self::memory::{MemoryAction, MemoryMonitor};
 pub use self::signals::start_crash_report;
@@ -75,6 +78,7 @@ pub(crate) fn start_watchdog(
     let mut memory = MemoryMonitor::new(settings, cache_bytes.clone());
     let mut stalls = StallMonitor::new(ThreadClock::open_for_current_thread()?);
     let mut starvation = StarvationMonitor::open_for_current_thread()?;
+    let mut deadlocks = DeadlockMonitor::open_for_current_thread()?;
     let (cancellations, cancelled_databases) = mpsc::channel(1);
     let memory_pool = engine.get_memory_pool().clone();
     spawn_event_loop("watchdog", async move || {
@@ -90,8 +94,15 @@ pub(crate) fn start_watchdog(
             }
             let request = find_running_request();
             let has_progressed = HAS_PROGRESSED.swap(false, Ordering::Relaxed);
+            deadlocks.take_sample(has_progressed);
+            stalls.set_deadlocked(deadlocks.is_deadlocked());
             if let Some(database) = stalls.take_sample(has_progressed, request) {
                 report_crash(&network, boot, database, CrashCause::Stall).await;
+            }
+            if deadlocks.should_exit() {
+                tracing::error!("exiting because the event loop is deadlocked");
+                celldb_transport::flush_log();
+                std::process::exit(1);
             }
             HAS_FAILED.store(stalls.is_stalled(), Ordering::Relaxed);
             IS_REPORT_PENDING.store(stalls.may_report_request(), Ordering::Relaxed);

@@ -1,4 +1,4 @@
-//! Detects a stalled event loop, and the request that computes without yielding.
+//! Detects a stalled event loop, and the request that computes or deadlocks without yielding.
 
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub(super) struct StallMonitor {
     cpu_time: Option<Duration>,
     /// The time since `cpu_time` last changed.
     idle_duration: Duration,
+    is_deadlocked: bool,
 }
 
 impl StallMonitor {
@@ -46,7 +47,13 @@ impl StallMonitor {
             start_cpu_time: None,
             cpu_time: None,
             idle_duration: Duration::ZERO,
+            is_deadlocked: false,
         }
+    }
+
+    /// A deadlock is attributed to the running request regardless of [`MIN_CPU_TIME`].
+    pub fn set_deadlocked(&mut self, is_deadlocked: bool) {
+        self.is_deadlocked = is_deadlocked;
     }
 
     /// Returns whether the event loop is stalled, and no report of the cause is still to be expected.
@@ -55,11 +62,11 @@ impl StallMonitor {
         self.stall_duration >= STALL_TIMEOUT && !is_report_expected
     }
 
-    /// Returns whether a request computes without yielding, and will be reported if it continues.
+    /// Returns whether a request has the thread without yielding, and will be reported if it continues.
     pub fn may_report_request(&self) -> bool {
         self.start_cpu_time.is_some()
             && self.request_duration >= MIN_LONG_REQUEST_DURATION
-            && self.idle_duration < MIN_BLOCKED_DURATION
+            && (self.idle_duration < MIN_BLOCKED_DURATION || self.is_deadlocked)
             && self.stall_duration < ATTRIBUTION_TIMEOUT
     }
 
@@ -90,7 +97,8 @@ impl StallMonitor {
         self.idle_duration += SAMPLE_INTERVAL;
         self.request_duration += SAMPLE_INTERVAL;
         let is_cause = self.is_request_suspected()
-            && cpu_time?.saturating_sub(self.start_cpu_time?) >= MIN_CPU_TIME;
+            && (self.is_deadlocked
+                || cpu_time?.saturating_sub(self.start_cpu_time?) >= MIN_CPU_TIME);
         self.start_cpu_time.take_if(|_| is_cause).and(request).map(|request| request.database)
     }
 
@@ -189,6 +197,19 @@ mod tests {
             run_until_stalled(|elapsed| elapsed.min(MIN_CPU_TIME / 2)),
             (STALL_TIMEOUT, None)
         );
+    }
+
+    #[test]
+    fn reports_deadlocked_request_before_the_node_falls_silent() {
+        let mut monitor = create_monitor();
+        monitor.set_deadlocked(true);
+        while monitor.record_sample(false, REQUEST, Some(Duration::ZERO)).is_none() {
+            let expected = monitor.stall_duration >= MIN_LONG_REQUEST_DURATION;
+            assert_eq!(monitor.may_report_request(), expected);
+            assert!(!monitor.is_stalled());
+        }
+        assert_eq!(monitor.stall_duration, STALL_TIMEOUT);
+        assert!(monitor.is_stalled());
     }
 
     #[test]

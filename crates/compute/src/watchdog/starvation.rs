@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::SAMPLE_INTERVAL;
 use super::thread_clock::ThreadClock;
+use super::thread_state::parse_state_letter;
 
 /// Another node preempts the owner 1.5 s later. That is within the promised 10 s, and no earlier
 /// than the stall monitor's `ATTRIBUTION_TIMEOUT`.
@@ -85,11 +86,9 @@ impl StarvationMonitor {
 
     /// Returns false if the thread is stopped or blocked, for example on a disk.
     fn is_thread_runnable(&self) -> bool {
-        // The state follows the thread's identifier and its name, which is in parentheses.
         let mut prefix = [0; 64];
         self.stat_file.as_ref().is_some_and(|file| file.read_at(&mut prefix, 0).is_ok())
-            && (prefix.rsplit(|&byte| byte == b')').next())
-                .is_some_and(|fields| fields.starts_with(b" R"))
+            && parse_state_letter(&prefix) == Some(b'R')
     }
 }
 
