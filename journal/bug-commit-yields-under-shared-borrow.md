@@ -19,3 +19,5 @@ The work under those guards is now short. Two documents are compared by their po
 **Tests.** `commit_of_a_large_document_is_published_without_a_yield` and `large_key_is_hashed_without_a_yield` in `crates/engine/tests/transactions`.
 
 **The same mistake under a lock,** found by an independent tester of values (a model). A stored document is parsed inside a `OnceLock`, and the arithmetic for a number such as `1e30000` yielded there. The next validation that shared the row then blocked the event loop for good, and one tenant hung all 15 nodes of a cell. That parser now has a guard, and so do the locks of the caches of statements, plans, samples and catalogs. A text with over 1,000 consecutive digits counts as expensive, so it is parsed at once and outside the lock, or on a worker in a collation. The other lazy initializers reach no value. `stored_document_is_parsed_without_a_yield` shows it.
+
+**The same mistake in an increment,** found by a third tester (a model). An increment that is rolled back becomes a filter of its transaction's reads, which reach other transactions through the history. It kept its registers in a `RefCell` during its arithmetic, so two commits that evaluated it on a long number ended the node. The audit had taken the cell for private. Each call now copies the registers, which costs one allocation that was not measured. No other filter or row expression has a `RefCell`. `concurrent_commits_evaluate_one_undone_increment` shows it.

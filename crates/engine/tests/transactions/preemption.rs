@@ -125,3 +125,27 @@ fn cancelled_search_keeps_the_order_of_written_keys() {
         }
     });
 }
+
+#[test]
+fn concurrent_commits_evaluate_one_undone_increment() {
+    run_preempted_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE totals (id int PRIMARY KEY, amount numeric); INSERT INTO totals VALUES (1, 1e100000);
+             CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 20)",
+        );
+        let increment = "UPDATE totals SET amount = amount + 0.01 WHERE id = 1";
+        let [producer] = fixture.begin("BEGIN");
+        producer
+            .run_all(&format!("INSERT INTO jobs VALUES (0); SAVEPOINT; {increment}; ROLLBACK TO"));
+        let workers: [_; 4] = fixture.begin("BEGIN");
+        for worker in &workers {
+            let id = worker.run("SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED");
+            worker.run_all(&format!("DELETE FROM jobs WHERE id = {id}; {increment}"));
+        }
+        producer.run_all("COMMIT");
+        let commits =
+            workers.map(|worker| spawn_local(run_coroutine(move || worker.run("COMMIT"))));
+        assert_eq!(commits.map(|commit| block_on(commit).unwrap()), ["COMMIT"; 4]);
+        assert_eq!(fixture.run("SELECT amount - 1e100000 FROM totals"), "0.04");
+    });
+}

@@ -1,6 +1,5 @@
 //! Updates that add to columns without reading them. `docs/transactions.md` defines which qualify.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -49,7 +48,8 @@ struct Formula {
 
 struct BoundIncrement {
     formula: Arc<Formula>,
-    registers: RefCell<RegisterFile>,
+    /// Each call copies them, because it may yield, and other transactions reach it through the history.
+    registers: RegisterFile,
 }
 
 impl TargetCompiler<'_, '_> {
@@ -150,8 +150,7 @@ impl RowAction for IncrementUpdate {
         for &register in &formula.operand_registers {
             file.0[register] = take_register(registers, register);
         }
-        let increment =
-            Rc::new(BoundIncrement { formula: Arc::clone(formula), registers: RefCell::new(file) });
+        let increment = Rc::new(BoundIncrement { formula: Arc::clone(formula), registers: file });
         let (command, table) = (execution.get_command()?, &ordinary_update.change.writer.schema);
         let has_key = execution.store.increment_row(
             command,
@@ -176,8 +175,8 @@ impl Increment for BoundIncrement {
 
     fn apply_to_row(&self, row: &mut [Value], context: &dyn Context) -> SqlResult<()> {
         let Formula { catalog, assignments, rules, .. } = &*self.formula;
-        let (registers, host) =
-            (&mut self.registers.borrow_mut().0, &DetachedHost { catalog, context });
+        let mut file = RegisterFile(self.registers.0.iter().map(Value::copy).collect());
+        let (registers, host) = (&mut file.0, &DetachedHost { catalog, context });
         assignments.overwrite_row(row, registers, host)?;
         rules.check_domains(row, |_| true, registers, host)?;
         rules.complete_row(row, registers, host)
