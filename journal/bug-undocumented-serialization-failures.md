@@ -14,4 +14,4 @@ Two other designs for the last row were rejected by reasoning. Keeping each obse
 
 **Cost.** That validation runs only if the table has changed between the snapshot and the read, so never in a transaction that runs without a pause. The commit then starts from where it has ended.
 
-**Open.** A row between two integer keys whose moves were discarded still fails, as docs/transactions.md says. So does a key check in a transaction with over 256 reads of the parent table, or if the 8 MiB are committed during its own statement.
+**Open.** A row between two integer keys whose moves were discarded still fails, as docs/transactions.md says. So does a key check in a transaction with over 256 reads of the parent table, or if the 8 MiB are committed during its own statement. `known_issue_locking_cursor_fails_between_many_changed_keys` and `known_issue_key_check_fails_after_many_reads_of_its_parent` show the first two.

@@ -345,6 +345,24 @@ fn key_check_without_history_ignores_the_removal_of_another_parent() {
     }
 }
 
+/// The check's statement does not validate a table with over 256 reads, and the commit has no history.
+#[test]
+fn known_issue_key_check_fails_after_many_reads_of_its_parent() {
+    for (read_count, expected) in [(200, "COMMIT"), (300, "40001")] {
+        run_without_history(move |fixture| {
+            let [client] = fixture.begin("BEGIN");
+            client.run_all("INSERT INTO entries VALUES (NULL); SELECT txid_current()");
+            for id in 1000..1000 + read_count {
+                client.run_all(&format!("SELECT balance FROM accounts WHERE id = {id}"));
+            }
+            fixture.connect().run_all("UPDATE accounts SET balance = 0 WHERE id = 2");
+            client.run_all("INSERT INTO entries VALUES (1)");
+            fixture.connect().run_all("DELETE FROM accounts WHERE id = 3");
+            assert_eq!(client.run("COMMIT"), expected, "{read_count} reads");
+        });
+    }
+}
+
 #[test]
 fn point_read_conflicts_with_exactly_the_changes_of_an_equal_key() {
     // The last field is whether `change` has an image whose key equals the one that was read.

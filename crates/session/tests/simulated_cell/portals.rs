@@ -344,3 +344,29 @@ fn a_cursor_keeps_the_snapshot_of_a_statement_that_locks_and_then_reads() {
         assert!(answer.matches("(1)").count() == 2 && answer.ends_with("COMMIT; idle"), "{answer}");
     });
 }
+
+/// Only a range remains of the oldest changed keys, and it covers the cursor's row.
+#[test]
+fn known_issue_locking_cursor_fails_between_many_changed_keys() {
+    for (change_count, expected) in [(1000, "(5)"), (18_000, "ERROR 40001")] {
+        run_scenario(async |cell| {
+            let [mut reader, mut writer] =
+                [Client::connect(&cell, 0).await, Client::connect(&cell, 1).await];
+            writer.query("CREATE TABLE jobs (id int PRIMARY KEY, attempts int)").await;
+            writer
+                .query(&format!("INSERT INTO jobs SELECT generate_series(0, {change_count}), 0"))
+                .await;
+            reader.query("BEGIN ISOLATION LEVEL READ COMMITTED").await;
+            reader
+                .query("DECLARE due CURSOR FOR SELECT id FROM jobs WHERE id IN (0, 5) FOR UPDATE; FETCH due")
+                .await;
+            writer.query("UPDATE jobs SET attempts = 1 WHERE id = 5").await;
+            for id in (1000..=change_count).step_by(1000) {
+                let condition = format!("id BETWEEN 1 AND {id} AND id <> 5");
+                writer.query(&format!("UPDATE jobs SET id = -id WHERE {condition}")).await;
+            }
+            let answer = reader.query("FETCH due").await;
+            assert!(answer.contains(expected), "{change_count} changes: {answer}");
+        });
+    }
+}
