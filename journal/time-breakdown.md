@@ -12,6 +12,40 @@ One 32-core machine does not hold a full cold cell at its peak, and its nodes sh
 6. Does a proxy that knows all gateways remove the backlog behind one slow gateway, and which changes since `84ff84c6` raised the median latency, which decides the busiest tenant's margin? Both showed only on separate machines. One cell answers that, with the builds in turn.
 7. With that proxy, fewer handoffs near capacity and an archiver that backs off, does the promise of 30 s hold in every cell of the region, also with one more log node lost? It broke in one cell of nine, so one cell cannot answer that.
 
+## Nine cells, at `a8f88691`
+
+Again no more than 500 machines could be had. The pool and the method are those of the [earlier nine cells](#nine-cells-at-2774d768), on other machines. This build has the discovery of gateways, the choice of page replicas, [throttled shedding](bug-survivors-pass-groups-in-circles.md) and the archiver's probe. The table is from the load and the second of three runs, the only one in which all client machines took part. **The promise of 30 s held in all three.** No request failed, and every audit passed.
+
+| | Load of 162 million payments | Steady sale, 15 s | Failover, and 30 s without the zone | Return, 15 s |
+|---|---|---|---|---|
+| **Time** | 234 s | p50 of a look-up 20 ms, for 688 µs of CPU per request | Takeovers 0.33 s; longest payment 6.8 s | Five cells healthy at 13 s, four not |
+| **Limit**, counted as [below](#one-cell-at-2969102d) | 4 s | 6.5 ms, and 85 µs | 0.16 s | 0.3 s |
+| What finishes | A client machine's databases | | A compute node's takeovers | A returned node gets a group |
+| Half, 90%, last | 58, 153, 234 s, of 52 machines | | 0.23, 0.26, 0.33 s | 5.7, 6.6, 12 s |
+| Longest payment of a client machine: half, 90%, last | | 0.45, 0.78, 4.1 s | 1.4, 4.3, 6.8 s | 0.72, 1.9, 6.1 s |
+| Requests/s | | 359,899 | 360,970 | 362,115 |
+| Pipelined p50, p99 | | 27 ms, 1.9 s | 39 ms, 2.9 s | 33 ms, 2.1 s |
+| Look-up p50, p99 | | 20 ms, 2.0 s | 27 ms, 3.0 s | 24 ms, 2.2 s |
+| Computing | 7% | 13% | 17% | 14% |
+| Sending, in the nodes and outside them | 2% and 13% | 5% and 28% | 5% and 29% | 4% and 27% |
+| Other threads' kernel time, and I/O wait | 2% and 0% | 2% and 1% | 4% and 1% | 3% and 1% |
+| Withheld by the hypervisor | 7% | 8% | 7% | 7% |
+| Idle | 68% | 45% | 38% | 44% |
+| Event loops busy, median: log, compute, gateway | 25, 24, 6% | 37, 65, 52% | 45, 81, 64% | 45, 67, 56% |
+| Waiting for | One connection per database | Packets: an owner holds a round trip for 7 of the 20 ms | The owners, which hold a round trip for 11 ms | Page threads that catch up: 23 ms per fetch at the 90th percentile of the nodes |
+| Why the last were last | More work: the largest databases | More work: the busiest owners' loops are 89% busy, at up to 8,000 round trips/s | The same | Those backlogs |
+
+| Run | Before, s | Zone dark, s | Plus a log node, s | Afterwards, s | Groups acquired per cell with the zone dark; 22 are takeovers |
+|---|---|---|---|---|---|
+| `zone-outage --proxy`, seven cells | 0.4-1.9 | 1.0-12 | | 0.7-8.5 | 32-110 |
+| The same again, nine cells | 0.4-4.1 | 1.2-6.8 | | 0.8-6.1 | 32-102 |
+| `zone-loss --proxy`, without a power loss, eight cells | 0.5-5.2 | 1.4-6.2 | 2.3-13 | 2.2-16 | 29-54 in 15 s |
+
+- Three client machines gave no result, two in the first run and one in the third. Their load generators logged in while the gateways were being restarted for the run, and exited. The rest of those cells ran at five sixths of the rate, with a longest payment of 7.0 s.
+- `84ff84c6` was not run on these machines, and the changes were not timed one by one. The share of withheld CPU was about that of the earlier nine cells, which took 25-42 s, but no machine lost over 1.9 cores, against 2.7.
+- The worst cell of the first run also had the most handoffs, 110 acquisitions. The throttle has not ended them.
+- The tail is still the busiest tenant's one event loop, and p99 is seconds without a fault. That, and the 10 packets per request, stand in the way of 1.5 s.
+
 ## One cell, with a proxy that knows all gateways
 
 Eleven runs with `--proxy` on one set of 54 machines of the kind [below](#one-cell-at-2969102d), in this order. All are `zone-outage` but the last. `3c2a4991` has the safety fixes, `2774d768` also placement by demand, `900b0bb6` also the discovery of gateways, and `7716bd36` also the [choice of page replicas](slow-page-replicas.md). The hypervisor withheld 15-38 of the 168 cores, more as time went on. **The S3 server's disk filled during the sixth run,** so later runs are not comparable with earlier ones. No answer was wrong.
