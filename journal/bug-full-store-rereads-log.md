@@ -14,4 +14,6 @@
 
 **Limit.** A store that accepts small objects and refuses large ones still causes the reads.
 
-**Test.** `reads_log_once_per_node_while_store_refuses_writes`.
+**A regression.** The writer first waited for the deletion of the small object. An independent tester (a model) made deletions hang, and the first backup after an outage came 31 s late. That deletion now runs in the background. By reading, each round still waits for the deletion of old heads, as it did before.
+
+**Tests.** `reads_log_once_per_node_while_store_refuses_writes` and `resumes_after_outage_while_deletion_of_probe_hangs`.

@@ -80,13 +80,17 @@ impl History {
         time.ok_or_else(|| StoreError::Missing(self.store.get_path(&key)))
     }
 
-    /// Fails unless the store accepts a small object.
+    /// Fails unless the store accepts a small object. It must run on a `LocalSet`, which deletes that
+    /// object, so that a slow deletion delays no backup.
     pub async fn probe_writes(&self, node: NodeId, group: GroupId) -> StoreResult {
         let key = format!("heads/retry-{node}-{group}");
         self.store.write_object(&key, &()).await?;
-        if let Err(error) = self.store.delete_objects([key.clone()]).await {
-            tracing::debug!("cannot delete {key}: {error}");
-        }
+        let store = self.store.clone();
+        tokio::task::spawn_local(async move {
+            if let Err(error) = store.delete_objects([key.clone()]).await {
+                tracing::debug!("cannot delete {key}: {error}");
+            }
+        });
         Ok(())
     }
 

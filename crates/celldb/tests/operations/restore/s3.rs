@@ -1,5 +1,6 @@
 //! What the archiver and a restore ask of the store, and what a slow object delays.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -109,6 +110,41 @@ async fn reads_log_once_per_node_while_store_refuses_writes() {
     assert!(upload_count <= 2 * 6, "{upload_count} uploads");
     store.set_rule(|_| Verdict::Serve);
     wait_until_archived(&region, 1).await;
+}
+
+#[tokio::test]
+async fn resumes_after_outage_while_deletion_of_probe_hangs() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let probe_keys = Arc::new(Mutex::new(BTreeSet::new()));
+    let recorded_keys = Arc::clone(&probe_keys);
+    store.set_rule(move |operation| {
+        if operation.key.contains("/retry-") {
+            recorded_keys.lock().unwrap().insert(operation.key.clone());
+        }
+        if operation.method == Method::PUT { Verdict::Deny } else { Verdict::Serve }
+    });
+    add_entries(&client, 1).await;
+    wait_until("every member of group 1 has failed", async || {
+        probe_keys.lock().unwrap().iter().filter(|key| key.ends_with("-1")).count() >= 6
+    })
+    .await;
+
+    store.take_operations();
+    store.set_rule(
+        |operation| if operation.method == Method::POST { Verdict::Hold } else { Verdict::Serve },
+    );
+    wait_until("the group has a new head", async || {
+        store.take_operations().iter().any(|operation| operation.is_match(Method::PUT, "heads/1"))
+    })
+    .await;
+    // A deletion that has timed out leaves its object.
+    store.set_rule(|_| Verdict::Serve);
+    wait_until("the probes are deleted", async || {
+        !store.list_keys("heads").iter().any(|key| key.contains("/retry-"))
+    })
+    .await;
 }
 
 #[tokio::test]
