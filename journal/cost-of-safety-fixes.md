@@ -6,21 +6,55 @@ Each table has three runs per commit, alternating, on one 32-core AMD EPYC machi
 
 ## The sale
 
+Each run executed these two commands with a release build. A commit's first run loaded its cold data, and the other two reused it.
+
 ```sh
 celldb demo --databases 2000 --rate 20000 --compute-nodes 3 --gateways 2 --history 5 --duration 12 --fault none
+celldb demo --cold --reuse --data-dir DIR --databases 1000 --rate 10000 --duration 18
 ```
 
-| | `84ff84c6` | `f61644f3` |
+All twelve demos passed and served the offered rate without a failed request.
+
+| | `84ff84c6` | `c6924d5d` |
 |---|---|---|
-| CPU per request, µs | 375, 369, 365 | 360, 433, 395 |
-| p50 of interactive payments, ms | 19.1, 19.3, 19.1 | 19.3, 22.5, 19.7 |
+| Withheld over both commands, s | 236, 106, 1 | 198, 16, 1 |
+| **Cached data, no fault** | | |
+| CPU per request, µs | 401, 376, 338 | 408, 367, 366 |
+| p50 of pipelined payments, ms | 5.9, 5.0, 4.7 | 5.6, 4.9, 4.8 |
+| p99 of pipelined payments, ms | 13.4, 9.3, 8.1 | 12.2, 9.4, 8.2 |
+| p50 of interactive payments, ms | 21.6, 19.5, 18.9 | 21.0, 19.2, 19.1 |
+| p99 of look-ups, ms | 10.9, 7.7, 6.9 | 9.9, 7.7, 7.1 |
+| Longest payment, ms | 60, 50, 42 | 51, 44, 41 |
+| Retries | 0, 0, 0 | 0, 0, 0 |
+| **Cold data, a frozen zone**; latencies at the surviving gateways | | |
+| CPU per request, µs | 954, 958, 861 | 965, 845, 888 |
+| p50 of pipelined payments, ms | 9.4, 8.1, 6.4 | 9.0, 6.3, 6.4 |
+| p99 of pipelined payments, ms | 301, 31.2, 13.0 | 111, 16.1, 13.1 |
+| p50 of interactive payments, ms | 24.7, 23.2, 19.8 | 24.6, 20.0, 19.8 |
+| p99 of look-ups, ms | 266, 20.1, 10.2 | 74.2, 10.6, 10.3 |
+| Longest payment, s | 0.46, 0.36, 0.25 | 0.25, 0.23, 0.25 |
+| Longest payment at the dark gateways, s | 5.11, 5.08, 5.08 | 5.18, 5.08, 5.08 |
+| From the fault until the p99 is under 20 ms, s | Not within the run, 1, 1 | 8, 1, 1 |
+| Retries | 387, 387, 388 | 386, 386, 388 |
+
+The ranges of CPU time overlap. Its medians are 2% and 7% lower with the fixes, but that is no gain: the host withheld more from the old commit. Only the third pair ran undisturbed. In it, **the fixes cost 8% more CPU time with cached data and 3% more with cold data**, mostly on the compute nodes (154 to 171 µs, and 371 to 389 µs), and the latencies in the table agree within 3%. One pair does not establish a difference of that size.
+
+### Earlier commits of the fixes
+
+The same commands, each in turn with `84ff84c6`:
+
+| | `84ff84c6` | With the fixes |
+|---|---|---|
+| Cached, `f61644f3`: CPU per request, µs | 375, 369, 365 | 360, 433, 395 |
 | p99 of pipelined payments, ms | 8.5, 8.3, 8.3 | 8.3, 23.0, 8.9 |
-| Retries | 0 | 0 |
 | Withheld, s | 5, 3, 0 | 2, 42, 1 |
+| Cold, `7433962c`: CPU per request, µs | 754, 747, 758 | 760, 741, 751 |
+| Longest payment at the surviving gateways, s | 0.22, 0.24, 0.26 | 0.19, 0.25, 0.24 |
+| Withheld, s | At most 6 | At most 6 |
 
-The median CPU time is 7% higher, and the ranges overlap.
+The cold figures of `84ff84c6` itself are lower here than above, so compare commits only within a table.
 
-The same with `--databases 4000 --rate 40000 --duration 18` and a frozen zone, on an earlier commit of the fixes:
+The cached command with `--databases 4000 --rate 40000 --duration 18` and a frozen zone:
 
 | | `84ff84c6` | `f01a83ba` |
 |---|---|---|
@@ -31,16 +65,9 @@ The same with `--databases 4000 --rate 40000 --duration 18` and a frozen zone, o
 
 The host decides these figures. The two runs without withheld time agree within 4% in CPU time. A cell that the host starves at its peak falls behind for tens of seconds with either commit.
 
-With cold data and a frozen zone (`--cold --reuse --databases 1000 --rate 10000 --duration 18`), the host withheld at most 6 s:
-
-| | `84ff84c6` | `7433962c` |
-|---|---|---|
-| CPU per request, µs | 754, 747, 758 | 760, 741, 751 |
-| Longest payment at the surviving gateways, s | 0.22, 0.24, 0.26 | 0.19, 0.25, 0.24 |
-
 ## Interactive transactions
 
-`scripts/compare_transactions.py --duration 3 --repeats 1`, in commits/s, in the same runs as the first table:
+`scripts/compare_transactions.py --duration 3 --repeats 1`, in commits/s, in the same runs as the cached sale of `f61644f3`:
 
 | Workload | Level | `84ff84c6` | `f61644f3` | Medians |
 |---|---|---|---|---|
