@@ -129,10 +129,30 @@ impl Display for JsonbDocument {
     }
 }
 
+impl Content {
+    /// The time depends on the number of nodes. `cost` is also high for one long number.
+    fn is_slow_to_drop(&self) -> bool {
+        let max_node_count = self.size.unwrap_or_default() / size_of::<Jsonb>();
+        self.cost.is_high() && Cost::of_elements(max_node_count).is_high()
+    }
+}
+
 impl Drop for Content {
     fn drop(&mut self) {
-        if self.cost.is_high() {
+        if self.is_slow_to_drop() {
             drop_in_background(self.root.take());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_tree_needs_a_thread_for_its_drop() {
+        let is_slow = |text: &str| JsonbDocument::parse(text).unwrap().0.is_slow_to_drop();
+        assert!(!is_slow("[1e2000]"));
+        assert!(is_slow(&format!("[{}0]", "0,".repeat(20_000))));
     }
 }
