@@ -23,6 +23,6 @@
 
 **Cost.** A serializable writer that has used a function and stays open over 0.5 s gets 40001, where the DDL used to wait for it. A statement that is still running then restarts, or gets 40001 if it cannot.
 
-**Open.** `ADD VALUE` [was fixed later](bug-new-enum-label-stops-writers.md). Some changes of types, and those of publications, still exclude all writers.
+**Open.** [Most changes of types](bug-new-enum-label-stops-writers.md), and those of publications, still exclude all writers.
 
 **Tests.** `change_of_code_stops_no_writer_before_its_commit`, `commit_of_changed_code_waits_for_a_short_writer_and_deadlocks_with_none` and `open_writer_conflicts_with_a_function_that_its_write_has_run`.

@@ -15,7 +15,7 @@
 | Accept each thread once it has been seen waiting | The lock can pass to such a thread without waking the event loop |
 | Also report a runnable request with under 3% of a core | Its samples equal those of any request on a starved host. That [stays open](bug-stalled-node-replaced-before-its-report.md) |
 
-**Result.** With the yield inside the lock restored, the tester's script lost two of 15 nodes. Both exited, the database was quarantined after the second, and a neighbour kept working.
+**Result.** With the yield inside the lock restored, the tester's script lost two of 15 nodes. Both exited, the database was quarantined after the second, and a neighbour kept working. While `ptrace` held another thread of the node stopped, nothing was reported for 15 s; the report and the exit followed its release.
 
 **Limits.** The report names the request that waits, which need not be the one that holds the lock. A worker that still computes postpones the report, so a further node can take the group first.
 

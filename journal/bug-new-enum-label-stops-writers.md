@@ -6,15 +6,18 @@
 
 **Cause.** Any change of a type took the database lock, because a writer with an earlier catalog cannot decode a row with a new label.
 
-**Fix.** A change that keeps all labels commits [like a change of code](bug-code-change-stops-writers.md). A writer that stays open gets the new catalog with its next statement. It reads later rows than its catalog only when it locks a row or applies an increment. An unknown label there restarts the statement, or gives 40001 in a cursor or a commit.
+**Fix, for the renaming only.** A change that leaves the labels as they are commits [like a change of code](bug-code-change-stops-writers.md).
+
+**Failed attempt.** `ADD VALUE` committed in that way too. A writer reads later rows than its catalog only when it locks a row or applies an increment, and a label that it could not decode there restarted the statement. Another independent tester (a model) found two regressions, so this was undone:
+
+- A composite value stores its label as text, and decodes with any catalog. An upsert that had waited for such a row failed with 22P02 when it computed an index key. Any later use of the value can do the same, so there is no single point at which to restart.
+- An open writer that had [seen the label rejected](bug-rejected-value-permits-cycle.md) committed in a cycle with the migration.
 
 | Option, rejected by reasoning | Why |
 |---|---|
 | A lock that only the writers of tables with an enum share | A payment would take it after other locks, and deadlock with a migration that also alters a table |
 | Link each version of an enum to the next one | Databases with equal catalogs share them, and add different labels |
 
-**Cost.** A serializable writer that has read a table with an enum column and stays open for over 0.5 s gets 40001 if that table changes. The DDL used to wait for it.
+**Open.** `ADD VALUE`, `RENAME VALUE`, `ALTER DOMAIN`, a change of a composite type and any change of a publication still exclude all writers. Those hold labels as text, and have not checked or captured their earlier rows. No rule was found that lets them continue at `READ COMMITTED`.
 
-**Open.** `RENAME VALUE`, `ALTER DOMAIN`, a change of a composite type and any change of a publication still exclude all writers. An open writer holds labels as text, and has not checked or captured its earlier rows. No rule was found that lets it continue at `READ COMMITTED`.
-
-**Tests.** `change_of_code_stops_no_writer_before_its_commit`, `waiting_statement_reads_a_label_that_was_added_during_its_wait` and `open_writer_commits_beside_a_new_label_or_gets_a_conflict`. `known_issue_change_of_a_domain_or_a_publication_stops_all_writers` shows what is open.
+**Tests.** `change_of_code_stops_no_writer_before_its_commit`. `known_issue_change_of_a_domain_or_a_publication_stops_all_writers` shows what is open.

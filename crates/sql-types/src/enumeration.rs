@@ -8,7 +8,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::text::MAX_NAME_BYTES;
-use crate::{SqlError, SqlResult, Type, Value, count_steps};
+use crate::{SqlError, SqlResult, SqlState, Type, Value, count_steps};
+
+const UNKNOWN_LABEL_PREFIX: &str = "invalid input value for enum ";
+
+/// Returns whether `error` shows that an enum lacks a label, which a later `ADD VALUE` can change.
+pub fn is_unknown_label_error(error: &SqlError) -> bool {
+    error.state == SqlState::INVALID_TEXT_REPRESENTATION
+        && error.message.starts_with(UNKNOWN_LABEL_PREFIX)
+}
 
 /// The distance between the ranks of appended labels. It allows 24 nested insertions into one gap,
 /// and the first 127 ranks take four bytes in a row.
@@ -189,10 +197,7 @@ impl EnumType {
     pub(crate) fn get_rank(&self, text: &str) -> SqlResult<i64> {
         let index = self.find_label(text).ok_or_else(|| {
             let name = &self.name;
-            sql_error!(
-                INVALID_TEXT_REPRESENTATION,
-                "invalid input value for enum {name}: \"{text}\""
-            )
+            sql_error!(INVALID_TEXT_REPRESENTATION, "{UNKNOWN_LABEL_PREFIX}{name}: \"{text}\"")
         })?;
         let rank = self.labels.by_rank[index].rank;
         if self.uncommitted_ranks.contains(&rank) {

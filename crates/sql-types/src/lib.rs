@@ -60,7 +60,7 @@ pub use compare::{are_equal, compare_for_sort, compare_values, hash_value, test_
 pub use context::{Context, FixedTimeContext, TimeContext};
 pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
 pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp, list_time_zones};
-pub use enumeration::{EnumLabel, EnumType, LabelPosition, LabelRenames};
+pub use enumeration::{EnumLabel, EnumType, LabelPosition, LabelRenames, is_unknown_label_error};
 pub use error::{ErrorFields, SqlError, SqlResult};
 pub use function::registry::{
     find_last_member_variant, find_overloads, list_functions, select_char_variant,

@@ -72,7 +72,7 @@ pub(crate) struct History {
     pub definition_version: Version,
     /// The last commit that has changed an object which any statement may use.
     pub global_definition_version: Version,
-    /// The last of those that may have changed the labels of an enum.
+    /// The last of those that has excluded all writers, as the change of a type does.
     pub type_definition_version: Version,
     /// Increases with each `SKIP LOCKED` scan, and so orders these scans and uncommitted writes.
     pub claim_clock: u64,

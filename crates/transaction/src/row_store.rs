@@ -38,7 +38,8 @@ pub trait RowStore {
     /// Records a query of the system catalogs. It calls `create_read` only if reads are validated.
     fn record_catalog_read(&self, create_read: &dyn Fn() -> CatalogRead);
 
-    /// Follows an error in binding a statement, which may depend on any object or on its absence.
+    /// Follows an error that may depend on any object or on its absence: one in binding or planning
+    /// a statement, in converting a parameter, or in finding the label of an enum.
     fn record_failed_binding(&self);
 
     /// Returns the catalog of the newest commit, or `None` if the transaction's cannot precede it.
@@ -194,10 +195,6 @@ pub trait RowStore {
     /// Follows a change of an object that any writer may use, but on which no stored value depends.
     /// Only the commit stops the other writers, and briefly.
     fn record_code_change(&self);
-
-    /// Like [`record_code_change`](Self::record_code_change), for a new label of an enum, which a
-    /// writer with an earlier catalog cannot decode.
-    fn record_new_enum_label(&self);
 
     /// Changes the stored trees. Earlier commands keep seeing the previous ones, so a table is
     /// rewritten by opening a cursor, dropping and creating the table, and inserting the rows.

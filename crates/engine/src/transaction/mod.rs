@@ -246,8 +246,13 @@ impl Transaction {
                 return Ok(true);
             }
         }
-        context.rows.record_failed_binding();
+        self.record_failed_binding();
         Ok(false)
+    }
+
+    /// See [`RowStore::record_failed_binding`].
+    pub fn record_failed_binding(&self) {
+        self.context.rows.record_failed_binding();
     }
 
     fn check_not_failed(&self) -> SqlResult<()> {

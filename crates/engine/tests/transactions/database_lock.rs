@@ -212,7 +212,6 @@ fn ddl_that_waits_for_other_ddl_does_not_block_the_replacement_of_a_view() {
 
 const REPLACE_LIMIT: &str =
     "CREATE OR REPLACE FUNCTION get_limit() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2'";
-const ADD_LABEL: &str = "ALTER TYPE color ADD VALUE 'blue' BEFORE 'red'";
 const CREATE_CODE: &str = "CREATE VIEW totals AS SELECT 1 AS total;
     CREATE FUNCTION get_limit() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
     CREATE TYPE color AS ENUM ('red'); CREATE TABLE migrations (version int)";
@@ -224,7 +223,6 @@ fn change_of_code_stops_no_writer_before_its_commit() {
         "CREATE OR REPLACE VIEW totals AS SELECT 2 AS total",
         REPLACE_LIMIT,
         "DROP TYPE color",
-        ADD_LABEL,
         "ALTER TYPE color RENAME TO old_color; CREATE TYPE color AS ENUM (); DROP TYPE old_color",
     ] {
         run_test(move |fixture| {
@@ -287,6 +285,7 @@ fn open_writer_conflicts_with_a_function_that_its_write_has_run() {
 fn known_issue_change_of_a_domain_or_a_publication_stops_all_writers() {
     for migration in [
         "ALTER DOMAIN amount ADD CHECK (VALUE > 0)",
+        "ALTER TYPE color ADD VALUE 'blue'",
         "ALTER TYPE color RENAME VALUE 'red' TO 'pink'",
         "CREATE PUBLICATION changes FOR TABLE accounts",
     ] {
@@ -294,56 +293,6 @@ fn known_issue_change_of_a_domain_or_a_publication_stops_all_writers() {
             fixture.connect().run_all(&format!("{CREATE_CODE}; CREATE DOMAIN amount AS int"));
             let [_migrator] = fixture.begin(&format!("BEGIN; {migration}"));
             assert_eq!(fixture.run("INSERT INTO migrations VALUES (1)"), "55P03", "{migration}");
-        });
-    }
-}
-
-const CREATE_ITEMS: &str = "CREATE TABLE items (id int PRIMARY KEY, shade color, size int);
-    CREATE INDEX ON items (shade); INSERT INTO items VALUES (1, 'red', 1), (2, 'red', 1)";
-const USE_LABEL: &str = "UPDATE items SET shade = 'blue' WHERE id = 1";
-
-#[test]
-fn waiting_statement_reads_a_label_that_was_added_during_its_wait() {
-    for statement in [
-        "UPDATE items SET size = size * 2 WHERE id = 1 RETURNING shade",
-        "SELECT shade FROM items WHERE id = 1 FOR UPDATE",
-        "DELETE FROM items WHERE id = 1 RETURNING shade",
-        "INSERT INTO items VALUES (1) ON CONFLICT (id) DO UPDATE SET size = 2 RETURNING shade",
-    ] {
-        for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
-            run_test(move |fixture| {
-                fixture.connect().run_all(&format!("{CREATE_CODE}; {CREATE_ITEMS}"));
-                let [holder, waiter] = fixture.begin(begin);
-                holder.run_all("SELECT id FROM items WHERE id = 1 FOR UPDATE");
-                let pending = waiter.start_blocked(statement);
-                fixture.connect().run_all(ADD_LABEL);
-                holder.run_all(&format!("{USE_LABEL}; COMMIT"));
-                assert_eq!(pending.finish(), "blue", "{begin}; {statement}");
-                waiter.run_all("COMMIT");
-            });
-        }
-    }
-}
-
-#[test]
-fn open_writer_commits_beside_a_new_label_or_gets_a_conflict() {
-    const INCREMENT: &str = "UPDATE items SET size = size + 1 WHERE id = 2";
-    const INSERT: &str = "INSERT INTO items VALUES (3, 'red', 1)";
-    const SEARCH: &str =
-        "SELECT id FROM items WHERE shade <= 'red'; INSERT INTO migrations VALUES (1)";
-    for (begin, write, expected) in [
-        ("BEGIN", INCREMENT, "40001"),
-        (BEGIN_READ_COMMITTED, INCREMENT, "COMMIT"),
-        (BEGIN_READ_COMMITTED, INSERT, "COMMIT"),
-        ("BEGIN", SEARCH, "40001"),
-    ] {
-        run_test(move |fixture| {
-            fixture.connect().run_all(&format!("{CREATE_CODE}; {CREATE_ITEMS}"));
-            let [writer] = fixture.begin(&format!("{begin}; {write}"));
-            fixture.connect().run_all(ADD_LABEL);
-            fixture.connect().run_all(USE_LABEL);
-            assert_eq!(writer.run("COMMIT"), expected, "{begin}; {write}");
-            assert_eq!(fixture.run("SELECT id FROM items WHERE shade < 'red'"), "1");
         });
     }
 }

@@ -81,7 +81,8 @@ impl Session {
         let columns = self.describe_statement(&statement)?;
         let plan = statement.plan.borrow().clone();
         let parameters = statement
-            .with_value_types(|types| self.decode_parameters(bind, types, plan.as_deref()))?;
+            .with_value_types(|types| self.decode_parameters(bind, types, plan.as_deref()))
+            .inspect_err(|_| self.block.record_failed_binding())?;
         let formats = match &columns {
             Some(columns) => Formats::from_codes(bind.result_formats, columns.as_slice().len())?,
             None => Formats::All(Format::Text),

@@ -10,7 +10,8 @@ use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionStat
 use celldb_quota::{Account, Charge};
 use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_types::{
-    BYTES_PER_STEP, SqlError, SqlResult, SqlState, TimeContext, Timestamp, count_steps, sql_error,
+    BYTES_PER_STEP, SqlError, SqlResult, SqlState, TimeContext, Timestamp, count_steps,
+    is_unknown_label_error, sql_error,
 };
 
 use crate::context::Context;
@@ -316,6 +317,9 @@ impl TransactionBlock {
 
     /// Enters the failed state. The locks since the last savepoint, or all, are released at once.
     pub fn fail(&mut self, error: &SqlError) {
+        if is_unknown_label_error(error) {
+            self.record_failed_binding();
+        }
         // A quota may have refused the Parse or Bind of a `ROLLBACK TO SAVEPOINT`.
         if !self.savepoints.is_empty() && is_quota_error(error) {
             self.rollback_error = Some(Box::new(error.clone()));
@@ -331,6 +335,11 @@ impl TransactionBlock {
             Some(transaction) if !self.savepoints.is_empty() => transaction.fail(),
             _ => self.take_transaction().into_iter().for_each(Transaction::roll_back),
         }
+    }
+
+    /// See [`Transaction::record_failed_binding`]. It matters only to a block with a savepoint.
+    pub fn record_failed_binding(&self) {
+        self.transaction.iter().for_each(Transaction::record_failed_binding);
     }
 
     /// Ends the block, and rolls back its transaction unless that has been taken.

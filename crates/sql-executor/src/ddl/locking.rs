@@ -206,15 +206,12 @@ impl SchemaEditor<'_> {
                 _ if matches!(definition, Definition::Comment { .. }) => {}
                 // Statements do not lock the views, functions and types that they use.
                 Object::View(_) | Object::Function(_) => self.store.record_code_change(),
-                // A new name or a new label changes no value.
+                // A new name changes no value. An open writer could not decode a new label.
                 Object::Enum(old)
                     if let Some(Object::Enum(new)) = edited
-                        && new.definition.has_labels_of(&old.definition) =>
+                        && new.definition.get_labels() == old.definition.get_labels() =>
                 {
-                    match old.definition.has_labels_of(&new.definition) {
-                        true => self.store.record_code_change(),
-                        false => self.store.record_new_enum_label(),
-                    }
+                    self.store.record_code_change()
                 }
                 // The tables that have used it are locked.
                 Object::Enum(_)

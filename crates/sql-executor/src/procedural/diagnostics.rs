@@ -3,7 +3,9 @@
 use celldb_sql_parser::ast::procedural::{
     Block, Diagnostic, Embedded, Handler, Raise, RaiseLevel, Target,
 };
-use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, check_value_size, sql_error};
+use celldb_sql_types::{
+    SqlError, SqlResult, SqlState, Type, Value, check_value_size, is_unknown_label_error, sql_error,
+};
 
 use super::Interpreter;
 use super::call::ResumePoint;
@@ -49,6 +51,9 @@ impl Interpreter<'_> {
         else {
             return Err(error);
         };
+        if is_unknown_label_error(&error) {
+            self.caller.store.record_failed_binding();
+        }
         subtransaction.roll_back().map_err(|failure| failure.with_detail(error.to_string()))?;
         self.run_handler(block, index, error)
     }

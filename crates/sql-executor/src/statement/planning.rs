@@ -73,17 +73,21 @@ impl DataStatement {
         if let Some(error) = &self.denial {
             return Err(error.clone());
         }
-        if let Some(calls) = &self.eager_calls {
-            calls.as_ref().map_err(Clone::clone)?.evaluate_first(parameters, environment)?;
-        }
-        let estimator = &Estimator { statement: self, environment };
-        let (catalog, options) = (&self.catalog, environment.host.get_plan_options());
-        plan(&PlanRequest {
-            catalog,
-            context: estimator,
-            statistics: estimator,
-            parameters,
-            options,
-        })
+        let convert_and_plan = || {
+            if let Some(calls) = &self.eager_calls {
+                calls.as_ref().map_err(Clone::clone)?.evaluate_first(parameters, environment)?;
+            }
+            let estimator = &Estimator { statement: self, environment };
+            let (catalog, options) = (&self.catalog, environment.host.get_plan_options());
+            plan(&PlanRequest {
+                catalog,
+                context: estimator,
+                statistics: estimator,
+                parameters,
+                options,
+            })
+        };
+        // Only an execution records the definitions that the statement uses.
+        convert_and_plan().inspect_err(|_| environment.store.record_failed_binding())
     }
 }

@@ -32,7 +32,6 @@ pub(super) struct DefinitionState {
     has_changed_catalog: Cell<bool>,
     pub has_changed_permanent_object: Cell<bool>,
     has_changed_global_object: Cell<bool>,
-    has_changed_type: Cell<bool>,
     /// Whether no other writer may be open at the commit.
     excludes_writers: Cell<bool>,
     /// See [`Transaction::declare_table_copy`].
@@ -147,13 +146,8 @@ impl Transaction {
     pub(super) fn lock_global_objects(&self) -> SqlResult<()> {
         self.locks.hold_lasting_lock(EXCLUSIVE_DATABASE)?;
         self.definition.excludes_writers.set(true);
-        self.record_type_change();
-        Ok(())
-    }
-
-    pub(super) fn record_type_change(&self) {
-        self.definition.has_changed_type.set(true);
         self.record_global_change();
+        Ok(())
     }
 
     pub(super) fn record_global_change(&self) {
@@ -226,7 +220,7 @@ impl Transaction {
         if self.definition.has_changed_global_object.get() {
             history.global_definition_version = version;
         }
-        if self.definition.has_changed_type.get() {
+        if self.definition.excludes_writers.get() {
             history.type_definition_version = version;
         }
         for table_id in self.locks.list_definition_locks() {

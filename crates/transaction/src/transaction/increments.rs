@@ -320,7 +320,7 @@ impl Transaction {
                         &ColumnSet::ALL,
                         state.get_version(),
                     );
-                    self.read_later_row(&*state, table, row_id, context)?
+                    state.read_row(table, row_id, context)?
                 }
             };
             // A transaction that has revoked the lock may have deleted the row or changed its key.

@@ -192,8 +192,8 @@ impl Transaction {
             return Ok(NewestRow { values, change: known_change, version });
         }
         let newest_state = self.open_newest_state(table.id)?;
-        let values = self.read_later_row(&*newest_state, table, row_id, context)?;
-        let version = newest_state.get_version();
+        let (values, version) =
+            (newest_state.read_row(table, row_id, context)?, newest_state.get_version());
         self.dependencies.record_row(table, row_id, visible_columns, version);
         // A row that the command has seen in the write set is now in the draft.
         let is_flushed = |writes: SharedTableWrites| {

@@ -3,14 +3,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use celldb_sql_types::{Context, SqlError, SqlResult, SqlState};
+use celldb_sql_types::{Context, SqlError, SqlResult};
 
 use super::Transaction;
 use crate::command::CommandState;
 use crate::locks::{Lock, LockTarget, Mode};
 use crate::{
-    Command, CommandKind, Row, RowId, RowStore, SharedAccess, Snapshot, TableId, TableLock,
-    TableLockMode, TableSchema, Version, create_restart_error,
+    Command, CommandKind, RowStore, SharedAccess, TableId, TableLock, TableLockMode, Version,
+    create_restart_error,
 };
 
 /// After this many restarts, a `READ COMMITTED` statement checks each changed row again instead.
@@ -226,27 +226,6 @@ impl Transaction {
         }
         let table_version = history.get_versions(table_id).definition;
         self.check_catalog(table_version.max(history.global_definition_version))
-    }
-
-    /// Reads a row of `state`, which can be later than the catalog of `context`. An enum label that has
-    /// been added since the first write restarts the statement, or else is a conflict.
-    pub(super) fn read_later_row(
-        &self,
-        state: &dyn Snapshot,
-        table: &TableSchema,
-        row_id: RowId,
-        context: &dyn Context,
-    ) -> SqlResult<Option<Row>> {
-        state.read_row(table, row_id, context).or_else(|error| {
-            let type_version = self.manager.history.borrow().type_definition_version;
-            if error.state != SqlState::DATA_CORRUPTED
-                || type_version <= self.first_write_version.get()
-            {
-                return Err(error);
-            }
-            self.check_catalog(type_version)?;
-            Err(self.create_conflict_error())
-        })
     }
 
     /// Must precede any write or row lock.

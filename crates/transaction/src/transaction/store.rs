@@ -258,10 +258,6 @@ impl RowStore for Transaction {
         self.record_global_change();
     }
 
-    fn record_new_enum_label(&self) {
-        self.record_type_change();
-    }
-
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()> {
         let _access = SharedAccess::begin();
         if let SchemaChange::DropTable(table_id) = change {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use celldb_engine::EngineOptions;
 
 use crate::cell::simulate_with_options;
-use crate::client::Client;
+use crate::client::{Client, Messages};
 
 const SCHEMA: &str = "
     CREATE TABLE accounts (id int PRIMARY KEY, balance int, minimum int, CHECK (balance >= minimum));
@@ -103,6 +103,40 @@ fn a_writer_conflicts_only_with_ddl_that_changes_its_catalog_query() {
     ] {
         check_steps("", &[&format!("BEGIN; {query}"), definition, WRITE_AND_COMMIT], expected);
     }
+}
+
+#[test]
+fn a_writer_conflicts_with_ddl_that_accepts_a_value_which_it_saw_rejected() {
+    const SETUP: &str =
+        "CREATE TABLE events (id int, name text); INSERT INTO events VALUES (1, 'void')";
+    const ADD_LABEL: &str = "ALTER TYPE status ADD VALUE 'void'";
+    const CHANGE_TYPE: &str = "ALTER TABLE events ALTER id TYPE text";
+    const ASSIGN: &str = "DO $$ DECLARE name text = 'void'; state status;
+        BEGIN state = name; EXCEPTION WHEN OTHERS THEN NULL; END $$";
+    let query = |text: &str| Messages::new().query(text);
+    let search = Messages::new().parse("", "SELECT FROM events WHERE id = $1");
+    let cases = [
+        (query("SELECT 'void'::status"), ADD_LABEL, "40001"),
+        (query("SELECT name::status FROM events"), ADD_LABEL, "40001"),
+        (query(ASSIGN), ADD_LABEL, "40001"),
+        (query("SELECT FROM events WHERE id = 1 / 0"), CHANGE_TYPE, "40001"),
+        (search.run_prepared("", &["void"]).sync(), CHANGE_TYPE, "40001"),
+        (query("SELECT name::int FROM events"), ADD_LABEL, "COMMIT"),
+    ];
+    let results = cases.map(|(messages, definition, expected)| {
+        simulate_with_options(0, None, EngineOptions::default(), async |cell| {
+            let [mut writer, mut migrator] =
+                [Client::connect(&cell, 1).await, Client::connect(&cell, 0).await];
+            migrator.query(&format!("{SCHEMA}; {SETUP}")).await;
+            writer.query("BEGIN; SELECT 1; SAVEPOINT attempt").await;
+            writer.send(messages).await;
+            writer.query("ROLLBACK TO attempt").await;
+            let summary = migrator.query(&format!("TABLE audit; {definition}")).await;
+            assert!(!summary.contains("ERROR"), "{definition}: {summary}");
+            writer.query(WRITE_AND_COMMIT).await.contains(expected)
+        })
+    });
+    assert_eq!(results, [true; 6]);
 }
 
 #[test]
