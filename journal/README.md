@@ -213,6 +213,9 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [slow-page-disk-fills-logs](bug-slow-page-disk-fills-logs.md),
   [substitute-cannot-be-removed](bug-substitute-cannot-be-removed.md)
 - **Forks and outdated maps**:
+  [interrupted-acceptance-is-refused](bug-interrupted-acceptance-is-refused.md),
+  [forked-former-member-sends-pages](bug-forked-former-member-sends-pages.md),
+  [early-acceptance-has-no-effect](bug-early-acceptance-has-no-effect.md),
   [stale-owner-recreates-deleted-database](bug-stale-owner-recreates-deleted-database.md),
   [lost-copy-is-activated](bug-lost-copy-is-activated.md),
   [lossy-zone-cuts-off-gateway](bug-lossy-zone-cuts-off-gateway.md),
@@ -229,6 +232,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [rollback-reuses-database-ids](bug-rollback-reuses-database-ids.md),
   [termination-ignores-failed-append](bug-termination-ignores-failed-append.md)
 - **Cold starts and restarts**:
+  [reboot-waits-for-lost-zone](bug-reboot-waits-for-lost-zone.md),
   [cold-start-counts-removed-member](bug-cold-start-counts-removed-member.md),
   [disk-counter-stands-still](bug-disk-counter-stands-still.md),
   [empty-members-start-new-group](bug-empty-members-start-new-group.md),
@@ -244,6 +248,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [second-member-change-is-unannounced](bug-second-member-change-is-unannounced.md),
   [withdrawn-member-change-pauses-group](bug-withdrawn-member-change-pauses-group.md)
 - **Slow and partly failed nodes**:
+  [changing-paths-keep-clients](bug-changing-paths-keep-clients.md),
   [dial-needs-unused-port](bug-dial-needs-unused-port.md),
   [hung-page-disk-fills-logs](bug-hung-page-disk-fills-logs.md),
   [partial-faults-look-healthy](bug-partial-faults-look-healthy.md),
@@ -313,6 +318,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [slow-handshakes-stop-archiver](bug-slow-handshakes-stop-archiver.md),
   [slow-uplink-starves-archive](bug-slow-uplink-starves-archive.md)
 - **Restores**:
+  [whole-page-commit-hides-moved-copy](bug-whole-page-commit-hides-moved-copy.md),
+  [restore-carries-new-format](bug-restore-carries-new-format.md),
   [database-that-moved-twice-is-not-restored](bug-database-that-moved-twice-is-not-restored.md),
   [empty-database-is-not-restorable](bug-empty-database-is-not-restorable.md),
   [restore-hides-user-schema](bug-restore-hides-user-schema.md),
@@ -345,6 +352,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: sessions and clients
 
 - **Proxies, routers and streams**:
+  [gateway-restart-fails-signal](bug-gateway-restart-fails-signal.md),
   [cancellations-block-shared-router](bug-cancellations-block-shared-router.md),
   [closed-stream-runs-sql](bug-closed-stream-runs-sql.md),
   [forwarded-cells-share-limit](bug-forwarded-cells-share-limit.md),
@@ -445,6 +453,9 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [stalled-statement-reports-corruption](bug-stalled-statement-reports-corruption.md),
   [undocumented-serialization-failures](bug-undocumented-serialization-failures.md)
 - **Retries and DDL**:
+  [rejected-value-permits-cycle](bug-rejected-value-permits-cycle.md),
+  [new-enum-label-stops-writers](bug-new-enum-label-stops-writers.md),
+  [new-default-rebinds-call](bug-new-default-rebinds-call.md),
   [reservations-delay-other-transactions](bug-reservations-delay-other-transactions.md),
   [new-column-rebinds-name](bug-new-column-rebinds-name.md),
   [view-replacement-deadlocks](bug-view-replacement-deadlocks.md),
@@ -550,6 +561,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [statement-trigger-misses-cascaded-rows](bug-statement-trigger-misses-cascaded-rows.md),
   [whole-row-index-is-built-from-nulls](bug-whole-row-index-is-built-from-nulls.md)
 - **Values and plans**:
+  [cancellation-misorders-keys](bug-cancellation-misorders-keys.md),
   [calls-that-no-postgres-plan-makes](bug-calls-that-no-postgres-plan-makes.md),
   [citext-update-skips-foreign-key](bug-citext-update-skips-foreign-key.md),
   [composite-parameter-is-text](bug-composite-parameter-is-text.md),
@@ -640,6 +652,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: load and isolation
 
 - **Time and memory of one tenant**:
+  [draft-file-fills-shared-disk](bug-draft-file-fills-shared-disk.md),
   [validation-is-quadratic-in-schemas](bug-validation-is-quadratic-in-schemas.md),
   [drop-owned-stalls-node](bug-drop-owned-stalls-node.md),
   [enum-sort-stalls-node](bug-enum-sort-stalls-node.md),
@@ -653,6 +666,10 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [uncharged-session-and-plan-memory](bug-uncharged-session-and-plan-memory.md),
   [validation-stalls-node](bug-validation-stalls-node.md)
 - **Saturation**:
+  [survivors-pass-groups-in-circles](bug-survivors-pass-groups-in-circles.md),
+  [overload-refuses-quoted-unlock](bug-overload-refuses-quoted-unlock.md),
+  [full-store-rereads-log](bug-full-store-rereads-log.md),
+  [cancelled-request-gets-overload-error](bug-cancelled-request-gets-overload-error.md),
   [optional-move-ends-role-session](bug-optional-move-ends-role-session.md),
   [delayed-refusal-exceeds-timeout](bug-delayed-refusal-exceeds-timeout.md),
   [slow-node-keeps-busy-tenant](bug-slow-node-keeps-busy-tenant.md),
@@ -664,6 +681,11 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [read-filters-copy-their-arguments](bug-read-filters-copy-their-arguments.md),
   [values-exceed-depth-and-size](bug-values-exceed-depth-and-size.md)
 - **Stalls and crashes**:
+  [repeated-request-ends-second-node](bug-repeated-request-ends-second-node.md),
+  [ignored-cancellation-checks](bug-ignored-cancellation-checks.md),
+  [dropped-documents-start-threads](bug-dropped-documents-start-threads.md),
+  [deadlocked-node-names-no-database](bug-deadlocked-node-names-no-database.md),
+  [commit-yields-under-shared-borrow](bug-commit-yields-under-shared-borrow.md),
   [closing-file-blocks-node](bug-closing-file-blocks-node.md),
   [library-panic-aborts-node](bug-library-panic-aborts-node.md),
   [long-body-stalls-node](bug-long-body-stalls-node.md),
@@ -692,6 +714,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [plan-ignores-busiest-database](bug-plan-ignores-busiest-database.md),
   [formats-cross-cells](bug-formats-cross-cells.md)
 - **Cutovers, copies and migrations**:
+  [cutover-rerun-blocks-source](bug-cutover-rerun-blocks-source.md),
   [copies-spread-role-settings](bug-copies-spread-role-settings.md),
   [copy-misresolves-stored-role](bug-copy-misresolves-stored-role.md),
   [cutover-deletes-other-keyless-row](bug-cutover-deletes-other-keyless-row.md),
@@ -728,6 +751,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [rolled-back-cell-serves-moved-database](bug-rolled-back-cell-serves-moved-database.md),
   [rolled-back-source-mixes-copy](bug-rolled-back-source-mixes-copy.md)
 - **Commands and status**:
+  [failed-cell-delays-deletions](bug-failed-cell-delays-deletions.md),
   [concurrent-removals-empty-zone](bug-concurrent-removals-empty-zone.md),
   [control-applies-new-limit-at-once](bug-control-applies-new-limit-at-once.md),
   [disconnect-misses-idle-session](bug-disconnect-misses-idle-session.md),
@@ -749,6 +773,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [status-page-shows-names](bug-status-page-shows-names.md),
   [unreadable-key-freezes-cell-metrics](bug-unreadable-key-freezes-cell-metrics.md)
 - **Import and export**:
+  [dump-refreshes-other-rows](bug-dump-refreshes-other-rows.md),
+  [copies-share-owner-schema](bug-copies-share-owner-schema.md),
   [export-calls-tenant-overloads](bug-export-calls-tenant-overloads.md),
   [export-does-not-load](bug-export-does-not-load.md),
   [export-rebinds-old-definitions](bug-export-rebinds-old-definitions.md),
@@ -761,6 +787,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 - **The checker**:
   [checker-expects-old-failover-message](bug-checker-expects-old-failover-message.md)
 - **Faulty tests**:
+  [snapshot-restore-test-failed-once](bug-snapshot-restore-test-failed-once.md),
   [check-test-damages-unneeded-object](bug-check-test-damages-unneeded-object.md),
   [overload-test-ends-link](bug-overload-test-ends-link.md),
   [restore-test-counts-unarchived-deletion](bug-restore-test-counts-unarchived-deletion.md),
