@@ -253,6 +253,20 @@ def check_load_refuses_view_with_other_rows(servers: Servers) -> None:
         assert capture_load(servers, copy_url, dump, "-c app.tenant=a -c timezone=Asia/Tokyo") == (0, "")
 
 
+def check_load_refuses_view_of_table_with_forced_policy(servers: Servers) -> None:
+    script = """CREATE TABLE t AS SELECT 'a' AS tenant; CREATE MATERIALIZED VIEW intact AS SELECT 1;
+        CREATE POLICY p ON t USING (tenant = current_setting('app.tenant', true));
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        SET app.tenant = 'a'; CREATE MATERIALIZED VIEW filtered AS TABLE t"""
+    with servers.create_celldb_database() as url, servers.create_celldb_database() as copy_url:
+        servers.run_psql(url, script)
+        dump = servers.export_database(url)
+        status, messages = capture_load(servers, copy_url, dump)
+        assert status != 0 and "view public.filtered has 0 rows" in messages and "intact" not in messages, messages
+        assert capture_load(servers, copy_url, dump, "-c app.tenant=a") == (0, "")
+        assert list_outcomes(copy_url, ["TABLE filtered"]) == ["[('a',)]"]
+
+
 def check_load_refuses_view_that_another_role_filters(servers: Servers) -> None:
     script = """CREATE TABLE t AS SELECT 'a' AS tenant; CREATE ROLE reporter; GRANT SELECT ON t TO reporter;
         CREATE POLICY p ON t USING (tenant = current_setting('app.tenant', true));
@@ -317,6 +331,7 @@ def main() -> int:
         check_export_runs_no_function,
         check_previous_export_finds_only_sequences,
         check_load_refuses_view_with_other_rows,
+        check_load_refuses_view_of_table_with_forced_policy,
         check_load_refuses_view_that_another_role_filters,
         known_issue_violated_key_of_partitioned_table_stops_load,
         known_issue_shadowed_join_of_citext_is_not_printed,
