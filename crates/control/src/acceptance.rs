@@ -46,6 +46,20 @@ pub async fn accept_state(
     cell: &CellConfig,
     ignored_cells: &[String],
 ) -> anyhow::Result<Acceptance> {
+    if let Some(acceptance) = try_accept_state(config, cell, ignored_cells).await? {
+        return Ok(acceptance);
+    }
+    let acceptance = try_accept_state(config, cell, ignored_cells).await?;
+    acceptance.with_context(|| format!("{} has just stopped; run the command again", cell.name))
+}
+
+/// Returns `None`, and changes nothing, if `cell` has stopped since its first status. It then needs a
+/// new incarnation, without which the map's owner rejects `AcceptState`.
+async fn try_accept_state(
+    config: &RegionConfig,
+    cell: &CellConfig,
+    ignored_cells: &[String],
+) -> anyhow::Result<Option<Acceptance>> {
     let (nodes, mut acceptance) = (LogNodes { config, cell }, Acceptance::default());
     let (status, is_starting) = wait_for_cold_start(config, cell).await?;
     check_other_cells(&status, cell, ignored_cells)?;
@@ -73,6 +87,9 @@ pub async fn accept_state(
 
     let mut editor = Membership::connect(config, cell)?;
     let map = editor.change_map(MapChange::ReadVersion).await?;
+    if change.is_none() && map.refuses_clients() {
+        return Ok(None);
+    }
     let status = get_status(config).await?;
     check_other_cells(&status, cell, ignored_cells)?;
     let duplicates =
@@ -99,7 +116,7 @@ pub async fn accept_state(
     let duplicate_names = acceptance.duplicate_names.clone();
     let map = editor.change_map(MapChange::AcceptState { duplicate_names }).await?;
     Network::connect(config, &cell.name)?.deliver_map(map.version).await;
-    Ok(acceptance)
+    Ok(Some(acceptance))
 }
 
 /// Returns a status in which `cell` has compared its map with the archive, as gateways require, or asks

@@ -1,6 +1,7 @@
 //! Cold starts in which nodes are late, or lack their data.
 
 use celldb_protocol::log::{LogBody, LogMessage, ReplicaState};
+use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{GroupId, NodeId};
 use celldb_replication::Message;
 use celldb_simulator::{Cell, CellOptions, Crash, Fault, SECOND, Violation};
@@ -256,6 +257,27 @@ fn compute_nodes_expose_the_rollback_of_a_single_commit() -> TestResult {
     cell.restart_nodes(&list_nodes(&LOG_NODES), Crash::Rollback);
     cell.permit_fork();
     cell.wait_until("the map has the rollback", |cell| cell.get_map().rollback.is_some())
+}
+
+/// The request comes from a command that has read the map before the cell stopped.
+#[test]
+fn stopped_cell_rejects_acceptance_without_a_new_incarnation() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.run_for(5 * SECOND)?;
+    take_backups(&mut cell, &LOG_NODES);
+    write_page(&mut cell)?;
+    cell.run_for(5 * SECOND)?;
+    cut_power(&mut cell)?;
+    cell.restart_nodes(&list_nodes(&LOG_NODES), Crash::Rollback);
+    cell.permit_fork();
+    cell.wait_until("the cell refuses clients", |cell| cell.get_map().refuses_clients())?;
+    let version = cell.get_map().version;
+    cell.submit_map_change(MapChange::AcceptState { duplicate_names: Default::default() });
+    for _ in 0..300 {
+        cell.run_for(SECOND / 100)?;
+        assert!(cell.get_map().refuses_clients(), "the rollback of version {version} is cleared");
+    }
+    Ok(())
 }
 
 /// No record commits after the snapshots, but the restarts advance the counters.

@@ -172,6 +172,11 @@ fn former_member_keeps_its_fork_until_an_operator_accepts_the_rollback() -> Test
     assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Retired));
     assert!(cell.get_map().rollback.is_some());
 
+    // The cell has stopped, so `accept-state` begins a new incarnation first.
+    assert!(cell.get_map().refuses_clients());
+    cell.accept_disks();
+    cell.run_for(SECOND)?;
+    assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Retired));
     cell.submit_map_change(MapChange::AcceptState { duplicate_names: Default::default() });
     cell.wait_until("the fork is removed", |cell| get_state(cell, FORKED_NODE).is_none())?;
     assert_eq!(cell.get_map().rollback, None);

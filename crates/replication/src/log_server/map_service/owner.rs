@@ -118,6 +118,11 @@ impl MapOwner {
             }
             (Some(editor), _) => {
                 let (map, health) = (editor.get_uncommitted_map(), self.owner.get_health());
+                if let Err(error) = self.start_check.check_acceptance(change, map) {
+                    let outcome = ChangeOutcome::Rejected(error);
+                    return outbox
+                        .send_map(client, MapMessage::ChangeReply { request_id, outcome });
+                }
                 let max_lost_id = self.start_check.find_max_lost_id(change, map);
                 if let Some(record) = self.start_check.check_change(change, map, health) {
                     editor.apply_change(&record);

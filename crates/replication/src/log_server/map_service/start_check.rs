@@ -6,7 +6,7 @@
 use celldb_placement::allocates_database_ids;
 use celldb_protocol::heartbeat::LogHeartbeat;
 use celldb_protocol::map::{Role, Rollback};
-use celldb_protocol::map_service::MapChange;
+use celldb_protocol::map_service::{MapChange, MapChangeError};
 use celldb_protocol::{CellMap, DatabaseId, GroupId};
 
 use crate::owner::HealthView;
@@ -81,6 +81,22 @@ impl StartCheck {
             _ => *change == MapChange::ReportRollback,
         };
         is_evidence.then(|| self.plan_record(map, health))?
+    }
+
+    /// Rejects a `change` that would let a stopped cell serve in its old incarnation, to which absent
+    /// log nodes could return with the lost commits.
+    pub(super) fn check_acceptance(
+        &self,
+        change: &MapChange,
+        map: &CellMap,
+    ) -> Result<(), MapChangeError> {
+        let needs_new_incarnation =
+            map.refuses_clients() && !self.has_new_incarnation && !self.is_accepted;
+        if needs_new_incarnation && matches!(change, MapChange::AcceptState { .. }) {
+            let reason = "the cell has stopped, and needs a new incarnation; run the command again";
+            return Err(MapChangeError::Invalid { reason: reason.to_owned() });
+        }
+        Ok(())
     }
 
     /// Returns a bound of the database ids that a rollback may have lost, if `change` must not
