@@ -28,8 +28,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_binder::SessionHost;
+use celldb_sql_binder::system_catalog::{CatalogQuery, RecordedQuery};
 use celldb_sql_catalog::{Catalog, SearchPath};
-use celldb_sql_types::{SqlResult, Timestamp, sql_error};
+use celldb_sql_types::{SqlResult, Timestamp, Type, sql_error};
 pub use celldb_transaction::Isolation;
 use celldb_transaction::RowStore;
 
@@ -248,6 +249,18 @@ impl Transaction {
         }
         self.record_failed_binding();
         Ok(false)
+    }
+
+    /// Records that a parameter of `data_type`, such as `regclass`, has looked `name` up in `catalog`.
+    pub fn record_name_lookup(&self, name: &str, data_type: Type, catalog: &Catalog) {
+        // Recording fixes the snapshot, which a read-only transaction could not advance after a lock.
+        if !self.context.rows.records_reads() {
+            return;
+        }
+        self.context.rows.record_catalog_read(&|| {
+            let query = CatalogQuery::ObjectId(name.to_owned(), data_type);
+            Rc::new(RecordedQuery::from_catalog(query, catalog))
+        });
     }
 
     /// See [`RowStore::record_failed_binding`].

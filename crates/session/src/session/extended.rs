@@ -105,8 +105,13 @@ impl Session {
             return Ok(Vec::new());
         }
         let (time_context, engine) = (self.get_time_context(), self.attachment.engine.clone());
-        let find_object =
-            |name: &str, data_type| parse_object_name(name, data_type, &*self.get_catalog()?);
+        let find_object = |name: &str, data_type| {
+            let catalog = self.get_catalog()?;
+            let oid = parse_object_name(name, data_type, &catalog)?;
+            let transaction = self.block.access_tracked_state(&mut self.output.gate)?;
+            transaction.record_name_lookup(name, data_type, &catalog);
+            Ok(oid)
+        };
         engine.run_preemptible(|| decode_parameters(bind, types, plan, &time_context, find_object))
     }
 

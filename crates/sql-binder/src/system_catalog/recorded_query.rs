@@ -77,7 +77,11 @@ impl SystemRelation {
 
 impl RecordedQuery {
     pub fn new(query: CatalogQuery, environment: &dyn Environment) -> Self {
-        Self { query, scope: environment.get_catalog().clone() }
+        Self::from_catalog(query, environment.get_catalog())
+    }
+
+    pub fn from_catalog(query: CatalogQuery, catalog: &Catalog) -> Self {
+        Self { query, scope: catalog.clone() }
     }
 
     /// Returns whether both `catalogs` give the same rows, or the same SQLSTATE.

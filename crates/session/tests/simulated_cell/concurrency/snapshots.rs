@@ -140,6 +140,32 @@ fn a_writer_conflicts_with_ddl_that_accepts_a_value_which_it_saw_rejected() {
 }
 
 #[test]
+fn a_writer_conflicts_only_with_ddl_that_changes_the_object_of_its_parameter() {
+    const CREATE: &str = "CREATE TABLE reserves (balance int)";
+    let cases = [
+        ("regclass", "savings", "ALTER TABLE savings RENAME TO old", "40001"),
+        ("regtype", "status", "ALTER TYPE status RENAME TO old", "40001"),
+        ("regclass", "savings", CREATE, "COMMIT"),
+        ("regtype", "status", CREATE, "COMMIT"),
+    ];
+    let results = cases.map(|(data_type, name, definition, expected)| {
+        simulate_with_options(0, None, EngineOptions::default(), async |cell| {
+            let [mut writer, mut migrator] =
+                [Client::connect(&cell, 1).await, Client::connect(&cell, 0).await];
+            migrator.query(SCHEMA).await;
+            writer.query("BEGIN").await;
+            let lookup = Messages::new().parse("", &format!("SELECT $1::{data_type} IS NULL"));
+            let summary = writer.send(lookup.run_prepared("", &[name]).sync()).await;
+            assert!(!summary.contains("ERROR"), "{data_type}: {summary}");
+            let summary = migrator.query(&format!("TABLE audit; {definition}")).await;
+            assert!(!summary.contains("ERROR"), "{definition}: {summary}");
+            writer.query(WRITE_AND_COMMIT).await.contains(expected)
+        })
+    });
+    assert_eq!(results, [true; 4]);
+}
+
+#[test]
 fn a_writer_conflicts_with_ddl_that_binds_its_query_differently() {
     let setup = "CREATE SCHEMA early; CREATE SCHEMA other;
         CREATE FUNCTION get_fee(amount numeric) RETURNS int LANGUAGE sql AS 'SELECT 1'";
