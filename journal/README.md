@@ -213,6 +213,8 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [slow-page-disk-fills-logs](bug-slow-page-disk-fills-logs.md),
   [substitute-cannot-be-removed](bug-substitute-cannot-be-removed.md)
 - **Forks and outdated maps**:
+  [forks-need-a-second-acceptance](bug-forks-need-a-second-acceptance.md),
+  [acceptance-keeps-the-old-incarnation](bug-acceptance-keeps-the-old-incarnation.md),
   [interrupted-acceptance-is-refused](bug-interrupted-acceptance-is-refused.md),
   [forked-former-member-sends-pages](bug-forked-former-member-sends-pages.md),
   [early-acceptance-has-no-effect](bug-early-acceptance-has-no-effect.md),
@@ -318,6 +320,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [slow-handshakes-stop-archiver](bug-slow-handshakes-stop-archiver.md),
   [slow-uplink-starves-archive](bug-slow-uplink-starves-archive.md)
 - **Restores**:
+  [errors-of-restores-during-an-upgrade](bug-errors-of-restores-during-an-upgrade.md),
   [whole-page-commit-hides-moved-copy](bug-whole-page-commit-hides-moved-copy.md),
   [restore-carries-new-format](bug-restore-carries-new-format.md),
   [database-that-moved-twice-is-not-restored](bug-database-that-moved-twice-is-not-restored.md),
@@ -453,6 +456,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
   [stalled-statement-reports-corruption](bug-stalled-statement-reports-corruption.md),
   [undocumented-serialization-failures](bug-undocumented-serialization-failures.md)
 - **Retries and DDL**:
+  [object-name-parameter-is-not-validated](bug-object-name-parameter-is-not-validated.md),
   [rejected-value-permits-cycle](bug-rejected-value-permits-cycle.md),
   [new-enum-label-stops-writers](bug-new-enum-label-stops-writers.md),
   [new-default-rebinds-call](bug-new-default-rebinds-call.md),
