@@ -8,4 +8,4 @@
 | An API clone goes to a cell whose upgrade is unfinished | It gets 503 `unavailable`, which tells clients to retry, although only an operator can help | Not examined |
 | The previous release's command runs `db restore --allow-stale --cell` into such a cell | It fails with a deserialization error | That command does not check the cell's version |
 
-**State.** No fix was tried, and there is no test, for lack of time. Each restore fails and reports a failure. Finishing the destination's upgrade first avoids all three.
+**State.** No fix was tried, for lack of time. Each restore fails and reports a failure. Finishing the destination's upgrade first avoids all three. `restore_waits_for_stopped_finished_cell.py` shows the first, and is expected to fail.
