@@ -355,6 +355,7 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 ### Bugs: sessions and clients
 
 - **Proxies, routers and streams**:
+  [replaced-link-keeps-its-calls](bug-replaced-link-keeps-its-calls.md),
   [gateway-restart-fails-signal](bug-gateway-restart-fails-signal.md),
   [cancellations-block-shared-router](bug-cancellations-block-shared-router.md),
   [closed-stream-runs-sql](bug-closed-stream-runs-sql.md),

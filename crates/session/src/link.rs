@@ -153,6 +153,7 @@ impl LinkTable {
         let key = (id.gateway, id.gateway_boot);
         if self.links.get(&key).is_none_or(|link| link.id.generation < id.generation) {
             self.close_links(|link| (link.id.gateway, link.id.gateway_boot) == key);
+            self.remove_link(key);
             self.evict_link();
             let link = Link {
                 id,
@@ -220,8 +221,49 @@ impl LinkTable {
             if let Some((&key, _)) =
                 closed_links.max_by_key(|(_, link)| link.silent_tick_count.get())
             {
-                self.links.remove(&key);
+                self.remove_link(key);
             }
         }
+    }
+
+    /// Fails the link's unanswered calls, because their callers may keep the link, and it gets no more ticks.
+    fn remove_link(&mut self, key: (NodeId, BootId)) {
+        if let Some(link) = self.links.remove(&key) {
+            link.calls.take();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    struct DiscardingSender;
+
+    impl MessageSender for DiscardingSender {
+        fn send(&self, _: NodeId, _: &SessionMessage) {}
+
+        fn get_queued_bytes(&self, _: NodeId) -> usize {
+            0
+        }
+    }
+
+    #[test]
+    fn call_fails_when_a_new_generation_replaces_its_link() {
+        let (gateway, compute) = (NodeId(1), NodeId(2));
+        let id = LinkId { gateway, gateway_boot: BootId(1), compute, generation: 1 };
+        let sender: Rc<dyn MessageSender> = Rc::new(DiscardingSender);
+        let mut table = LinkTable::default();
+        let link = table.accept_message(id, 0, gateway, &sender).unwrap();
+        let mut answer = link.call_gateway(GatewayCall::ConfirmReplies);
+        table.handle_tick(10);
+        assert!(matches!(answer.try_recv(), Err(TryRecvError::Empty)));
+
+        table.accept_message(LinkId { generation: 2, ..id }, 0, gateway, &sender).unwrap();
+        table.handle_tick(10);
+        assert!(link.is_closed());
+        assert!(matches!(answer.try_recv(), Err(TryRecvError::Closed)));
     }
 }
